@@ -34,7 +34,10 @@ const (
 // networkFlags describe the network between the servers and the gateways.
 type networkFlags struct {
 	Veth  bool            `help:"Put each server in a network namespace, behind a veth named eth0. This needs root or unprivileged user namespaces."`
-	Sites []time.Duration `placeholder:"2ms" help:"Deal servers and gateways over three sites, this round trip apart. Or give those of A-B,A-C,B-C, with the leader at A."`
+	Sites []time.Duration `placeholder:"2ms" help:"Deal servers and gateways over three sites, this round trip apart. Or give those of A-B,A-C,B-C, with the leader at A, else at B."`
+	// HideZones is for a build that has no --zone, and gains nothing. It is off because a real
+	// cluster should name its zones. See journal/zones.md.
+	HideZones bool `help:"Tell no server or gateway which of the --sites it is in."`
 }
 
 type benchAllCmd struct {
@@ -73,13 +76,15 @@ Every timestamp and route is checked. Waits are in ms, from when each request wa
 quieter half of the gateways. Memory and descriptors are the most that one server held. 'own lag' is the p99 of how
 late the generator sent requests + how late it read answers: past half of the p99, a row says GENERATOR-BOUND.
 
-Events: ` + strings.Join(everything.Events(1), ", ") + `.
+Events: ` + strings.Join(everything.Events(1, true), ", ") + `.
 
 A surge is 1.5 times the rate, and a flood 3 times. Storms and a dead zone take a quarter of the gateways' cores.
 
 Examples:
   meridian-lab bench all
   meridian-lab bench all --events flood,fleet-start,failover
+  meridian-lab bench all --sites 2ms --events site-frozen                             # three zones
+  meridian-lab bench all --sites 2ms,30ms,30ms --members 5 --events site-frozen       # 2+2+1
   meridian-lab bench all --gateways 2500 --rate 1.5e6 --skew 0 --burst 1 --ranges 0   # timestamps alone
   meridian-lab bench all --servers old/meridian --plaintext                           # another release`
 }
@@ -131,7 +136,8 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 			Flags: flags,
 		},
 		Load: plan, Progress: os.Stderr, Veth: c.Network.Veth, Sites: c.Network.Sites,
-		Stores: scaled(c.Stores, targetStores), Ranges: scaled(c.Ranges, targetRanges),
+		HidesZones: c.Network.HideZones,
+		Stores:     scaled(c.Stores, targetStores), Ranges: scaled(c.Ranges, targetRanges),
 	}
 	return config, config.Check()
 }

@@ -40,7 +40,7 @@ func (c *benchFailoverCmd) Help() string {
 	return `Starts its own three members on this machine, afresh for each kind of fault, and runs 'bench timestamps' on them.
 A stall is the longest time from a request falling due to its answer, on any gateway.
 
-Kinds: ` + strings.Join(failover.Kinds(1), ", ") + `.
+Kinds: ` + strings.Join(failover.Kinds(1, true), ", ") + `.
 
 A sickness leaves a machine running, but slow or partly unreachable. Each process then gets a network namespace, which
 needs root or unprivileged user namespaces. The p99 and the gateways' messages are taken from 1 s after the fault began
@@ -67,7 +67,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 	config.Config = rig.Config{
 		Cluster: cluster.Config{Members: c.Members, Relays: c.Relays, TLS: c.TLS, Binary: c.Binary},
 		Load:    plan, Ranges: c.Ranges, Progress: os.Stderr,
-		Veth: c.Network.Veth, Sites: c.Network.Sites,
+		Veth: c.Network.Veth, Sites: c.Network.Sites, HidesZones: c.Network.HideZones,
 	}
 	if c.Binary != "" {
 		config.Load.Worker[0] = c.Binary
@@ -76,7 +76,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 		config.Kinds = slices.Replace(c.Kinds, i, i+1, failover.SickKinds(c.Relays)...)
 	}
 	if len(c.Kinds) == 0 {
-		config.Kinds = failover.Kinds(c.Relays)
+		config.Kinds = failover.Kinds(c.Relays, len(config.Sites) > 0)
 	}
 	if err := config.Check(); err != nil {
 		return cli.BadInput(err)

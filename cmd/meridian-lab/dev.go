@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/term"
 
+	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/dev"
 )
 
@@ -21,6 +22,11 @@ type devCmd struct {
 	Stores *int `placeholder:"6" help:"How many storage nodes; 0 for timestamps alone."`
 	Racks  *int `placeholder:"3" help:"How many racks they stand in."`
 	Ranges *int `placeholder:"1000" help:"How many ranges a new cluster starts with."`
+
+	Zones *string `placeholder:"three|2+2+1" help:"Spread a new cluster and its gateways over three zones. 2+2+1 has five members."`
+	// Delays shows what a layout costs, and gains nothing. It is off because the cluster can then
+	// be reached only from within its own network. See journal/zones.md.
+	Delays *bool `help:"Put the --zones 2 ms apart, and a far one 30 ms away. This needs root or unprivileged user namespaces."`
 }
 
 func (c *devCmd) Help() string {
@@ -29,6 +35,7 @@ func (c *devCmd) Help() string {
 Examples:
   meridian-lab dev
   meridian-lab dev --stores 0 --relays 2 --no-load
+  meridian-lab dev --dir far --zones 2+2+1 --delays
   meridian-lab dev --dir big --stores 320 --racks 16 --ranges 640000`
 }
 
@@ -43,6 +50,11 @@ func (c *devCmd) Validate() error {
 		return errors.New("--racks must be between 1 and 1000")
 	case outside(c.Ranges, 1, 10_000_000):
 		return errors.New("--ranges must be between 1 and 10000000")
+	case c.Delays != nil && (c.Zones == nil || *c.Zones == ""):
+		return errors.New("--delays needs --zones")
+	case c.Zones != nil:
+		_, err := cluster.TopologyNamed(*c.Zones)
+		return err
 	}
 	return nil
 }
@@ -59,6 +71,8 @@ func (c *devCmd) Run(ctx context.Context) error {
 			Stores: c.Stores,
 			Racks:  c.Racks,
 			Ranges: c.Ranges,
+			Zones:  c.Zones,
+			Delays: c.Delays,
 		},
 	})
 }

@@ -19,6 +19,7 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults. The last ones are then mended and checked."`
 	Seed     *uint64       `placeholder:"N" help:"Chooses the faults; by default, a fresh one."`
 	Members  int           `default:"3" enum:"3,5" help:"How many members: 3 or 5."`
+	Zones    string        `placeholder:"three|2+2+1" help:"Spread the cluster over three zones 2 ms apart, or give it five members and one zone 30 ms away."`
 	Relays   uint8         `default:"2" help:"How many relays."`
 	Stores   uint8         `default:"6" help:"How many storage nodes; 0 for timestamps alone."`
 	TLS      bool          `name:"tls" default:"true" negatable:"" help:"Use mutual TLS."`
@@ -48,6 +49,7 @@ joined by '+'. Sicknesses need root or unprivileged user namespaces.
 Examples:
   meridian-lab torture --stores 3 --faults leader-cut-from-gateways+relay-slow
   meridian-lab torture --duration 10m --seed 1
+  meridian-lab torture --zones 2+2+1 --faults zone-blackout,zone-frozen,zone-cut-off
   meridian-lab torture --duration 1h --once
   meridian-lab torture --members 5 --stores 0 --faults old-disk,blackout --json`
 }
@@ -66,6 +68,14 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 		Faults:   c.Faults,
 		Progress: os.Stderr,
 	}
+	topology, err := cluster.TopologyNamed(c.Zones)
+	if err != nil {
+		return cli.BadInput(err)
+	}
+	if c.Members != 3 && c.Zones != "" && c.Members != topology.Members {
+		return cli.BadInput(errors.New("--zones decides the number of members: drop --members"))
+	}
+	config.Topology = topology
 	config.Once = c.Once
 	config.XDP = c.XDP
 	config.Longest = torture.DefaultLongest(c.Duration)
@@ -80,7 +90,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 	}
 	if config.NeedsNetwork() {
 		err := network.Isolate()
-		if err != nil && (len(c.Faults) > 0 || c.XDP) {
+		if err != nil && (len(c.Faults) > 0 || c.XDP || c.Zones != "") {
 			return err
 		}
 		if err != nil {

@@ -11,14 +11,19 @@ import (
 
 // Set changes one of the cluster's settings, as `meridian settings set` does.
 func (c *Cluster) Set(ctx context.Context, name, value string) error {
-	body, _ := json.Marshal(map[string]string{name: value})
+	return c.post(ctx, "/api/settings", map[string]string{name: value})
+}
+
+// post repeats an operator's request until the leader has accepted it.
+func (c *Cluster) post(ctx context.Context, path string, fields map[string]string) error {
+	body, _ := json.Marshal(fields)
 	return Await(ctx, func() error {
 		leader, err := c.Leader(ctx)
 		if err != nil {
 			return err
 		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost,
-			"http://"+leader.Addr+"/api/settings", bytes.NewReader(body))
+			"http://"+leader.Addr+path, bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
@@ -29,7 +34,7 @@ func (c *Cluster) Set(ctx context.Context, name, value string) error {
 		}
 		defer response.Body.Close()
 		if said, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("cannot set %s: %s: %s", name, response.Status, said)
+			return fmt.Errorf("cannot set %s: %s: %s", body, response.Status, said)
 		}
 		return nil
 	})

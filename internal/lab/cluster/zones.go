@@ -13,7 +13,7 @@ var (
 	// ThreeZones are equals, for three members.
 	ThreeZones = Zones{"east", "west", "north"}
 	// TwoNearOneFar deals five members as 2+2+1.
-	TwoNearOneFar = Zones{"east", "west", "far", "east", "west"}
+	TwoNearOneFar = Zones{"east", "west", "far"}
 )
 
 // Of returns the zone of the ith machine, which is empty if there are no zones.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -48,10 +49,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	c, ranges, err := layOut(config, "http://"+listener.Addr().String())
+	laid, err := layOut(config, "http://"+listener.Addr().String())
 	if err != nil {
 		return err
 	}
+	c := laid.cluster
+	ranges := laid.ranges
 	defer c.Close()
 	buttonServer := port.NewHTTPServer(buttons{c}.handler())
 	defer buttonServer.Close()
@@ -64,7 +67,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	if err := laid.zones.separate(starting, c); err != nil {
+		return err
+	}
 	printWelcome(config, c)
+	laid.zones.printWayIn(config.Out)
 
 	s := &screen{out: config.Out, live: config.Live, loaded: !config.NoLoad, cluster: c}
 	if len(c.Stores) > 0 && ranges <= mostRangesToWatch {
@@ -82,6 +89,9 @@ func Run(ctx context.Context, config Config) error {
 			Gateways: gateways,
 			Rate:     timestampsPerS,
 			Watch:    s.addTimestamps,
+		}
+		if err := laid.zones.spread(&plan); err != nil {
+			return err
 		}
 		loads.Go(func() {
 			s.keepRunning(ctx, "timestamps", func() error {
@@ -147,7 +157,8 @@ func printWelcome(config Config, c *cluster.Cluster) {
 	table := tabwriter.NewWriter(config.Out, 0, 0, 2, ' ', 0)
 	list := func(kind string, nodes []*cluster.Node) {
 		for _, n := range nodes[:min(len(nodes), listed)] {
-			fmt.Fprintf(table, "  %s\t%s\t%s\tpid %d\t%s\n", kind, n.Name, n.Addr, n.Pid(), n.Rack)
+			place := strings.TrimSpace(string(n.Zone) + " " + n.Rack)
+			fmt.Fprintf(table, "  %s\t%s\t%s\tpid %d\t%s\n", kind, n.Name, n.Addr, n.Pid(), place)
 		}
 		if len(nodes) > listed {
 			fmt.Fprintf(table, "  \tand %d more\t\t\t\n", len(nodes)-listed)

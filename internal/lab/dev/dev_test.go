@@ -83,3 +83,18 @@ func TestDevOutlivesAMemberStopsEverythingAndResumes(t *testing.T) {
 	dev.await("6 of 6 up.* " + busy)
 	dev.interrupt()
 }
+
+func TestDevLaysOutTwoNearZonesAndAFarOne(t *testing.T) {
+	labtest.NeedNamespaces(t)
+	dir := t.TempDir()
+	dev := start(t, "--dir", dir, "--zones", "2+2+1", "--delays", "--stores", "3", "--ranges", "10")
+	dev.await(`member +c .* far`)
+	dev.await(`member +e .* west`)
+	dev.await(`round trips between zones are \[2ms 30ms 30ms\]`)
+	dev.await(`8 of 8 up.* [1-9]\d* timestamps/s.* [1-9]\d* transfers/s`)
+	dev.interrupt()
+	_, refusal := labtest.Run(t, "dev", "--dir", dir, "--zones", "three")
+	if refusal == nil || !strings.Contains(refusal.Error(), "other --zones") {
+		t.Fatalf("resuming with other zones gave: %v", refusal)
+	}
+}

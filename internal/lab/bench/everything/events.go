@@ -39,12 +39,12 @@ var events = []event{
 }
 
 // Events names the events for a group with so many relays. Each fault of package failover is one.
-func Events(relays int) (names []string) {
+func Events(relays int, hasSites bool) (names []string) {
 	for _, e := range events {
 		names = append(names, e.name)
 	}
 	isNoFault := func(name string) bool { return name == "none" }
-	return append(names, slices.DeleteFunc(failover.Kinds(relays), isNoFault)...)
+	return append(names, slices.DeleteFunc(failover.Kinds(relays, hasSites), isNoFault)...)
 }
 
 func eventNamed(name string) event {

@@ -45,9 +45,10 @@ const settleTime = 2 * time.Second
 // all`.
 func (c Config) Check() error {
 	for _, name := range c.Events {
-		if known := Events(c.Cluster.Relays); !slices.Contains(known, name) {
-			return fmt.Errorf("there is no event %q with --relays %d: choose from %s",
-				name, c.Cluster.Relays, strings.Join(known, ", "))
+		if known := Events(c.Cluster.Relays, len(c.Sites) > 0); !slices.Contains(known, name) {
+			return fmt.Errorf(
+				"there is no event %q with these --relays and --sites: choose from %s",
+				name, strings.Join(known, ", "))
 		}
 		if eventNamed(name).needsRanges && c.Ranges == 0 {
 			return fmt.Errorf("the event %s needs some --ranges", name)
@@ -82,7 +83,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		return report, err
 	}
 	for _, name := range config.Events {
-		if slices.Contains(failover.Kinds(1), name) && failover.NeedsFaultyMachine(name) {
+		if slices.Contains(failover.Kinds(1, true), name) && failover.NeedsFaultyMachine(name) {
 			config.Cluster.Faulty = true
 		}
 		if eventNamed(name).needsCores {

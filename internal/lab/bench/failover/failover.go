@@ -52,11 +52,12 @@ const (
 // Check says what is wrong with the configuration, in terms of the flags of `meridian-lab bench
 // failover`.
 func (c Config) Check() error {
-	known := slices.Concat(Kinds(c.Cluster.Relays), SickKinds(c.Cluster.Relays))
+	known := slices.Concat(Kinds(c.Cluster.Relays, len(c.Sites) > 0), SickKinds(c.Cluster.Relays))
 	for _, name := range c.Kinds {
 		if !slices.Contains(known, name) {
-			return fmt.Errorf("there is no fault %q with --relays %d: choose from %s",
-				name, c.Cluster.Relays, strings.Join(known, ", "))
+			return fmt.Errorf(
+				"there is no fault %q with these --relays and --sites: choose from %s",
+				name, strings.Join(known, ", "))
 		}
 	}
 	switch {
@@ -228,7 +229,7 @@ func (t trial) strikeAndMend(ctx context.Context, turn int) (f Fault, err error)
 	}
 
 	f.MendedAt = time.Now()
-	if err := mend(t.Group, node); err != nil {
+	if err := t.kind.mend(t.Group, node); err != nil {
 		return f, err
 	}
 	if t.kind.outage() {

@@ -1,21 +1,25 @@
 package failover
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/sickness"
 )
 
-// kind is one sort of fault. Whatever its strike does, the function mend must undo.
+// kind is one sort of fault. Whatever its strike does, the method mend must undo.
 type kind struct {
 	name   string
 	victim victim
 	// needsFaultyMachine says that the processes must run on the machine of package fault. Other
 	// kinds run them exactly as they ship.
 	needsFaultyMachine bool
-	strike             func(*cluster.Cluster, *cluster.Node) error
+	// strikesSite says that the fault strikes every server in the victim's site.
+	strikesSite bool
+	strike      func(*cluster.Cluster, *cluster.Node) error
 }
 
 type victim int
@@ -25,6 +29,7 @@ const (
 	theLeader
 	aFollower
 	aRelay
+	inNextSite // A member in the site after the leader's, which in 2+2+1 is the other near one.
 	eachMember // Each in turn, for a fault that is too brief to need an election.
 	asSickness // Whichever node the sickness of the same name chooses.
 )
@@ -66,6 +71,20 @@ var kinds = []kind{
 	{name: "follower-frozen", victim: aFollower, strike: freeze},
 	{name: "relay-killed", victim: aRelay, strike: kill},
 	{name: "relay-frozen", victim: aRelay, strike: freeze},
+	{name: "site-killed", victim: theLeader, strikesSite: true, strike: killSite},
+	{name: "site-frozen", victim: theLeader, strikesSite: true, strike: freezeSite},
+	{
+		name:               "site-cut-off",
+		victim:             theLeader,
+		strikesSite:        true,
+		needsFaultyMachine: true,
+		strike: func(c *cluster.Cluster, n *cluster.Node) error {
+			site := rig.SiteOf(c, n)
+			cluster.Partition(site, cluster.Except(c.Nodes(), site...))
+			return nil
+		},
+	},
+	{name: "next-site-frozen", victim: inNextSite, strikesSite: true, strike: freezeSite},
 	{
 		name:   "cpu-hiccup",
 		victim: eachMember,
@@ -88,10 +107,10 @@ var kinds = []kind{
 	},
 }
 
-// Kinds names the faults that a group with so many relays can be given.
-func Kinds(relays int) (names []string) {
+// Kinds names the faults that a group with so many relays, in one site or in three, can be given.
+func Kinds(relays int, hasSites bool) (names []string) {
 	for _, k := range kinds {
-		if k.victim != aRelay || relays > 0 {
+		if (k.victim != aRelay || relays > 0) && (hasSites || !k.strikesSite) {
 			names = append(names, k.name)
 		}
 	}
@@ -125,6 +144,8 @@ func (v victim) pick(c *cluster.Cluster, leader *cluster.Node, turn int) *cluste
 		among = cluster.Except(c.Members, leader)
 	case aRelay:
 		among = c.Relays
+	case inNextSite:
+		among = cluster.Except(c.Members, rig.SiteOf(c, leader)...)[:1]
 	case eachMember:
 		among = c.Members
 	}
@@ -141,10 +162,31 @@ func freeze(_ *cluster.Cluster, n *cluster.Node) error {
 	return nil
 }
 
-func mend(c *cluster.Cluster, n *cluster.Node) error {
-	if n.Host != nil {
-		c.Heal()
-		n.Host.MendDisk()
+func freezeSite(c *cluster.Cluster, member *cluster.Node) error {
+	for _, n := range rig.SiteOf(c, member) {
+		n.Freeze()
 	}
-	return n.Revive()
+	return nil
+}
+
+func killSite(c *cluster.Cluster, member *cluster.Node) error {
+	err := freezeSite(c, member) // Otherwise the last one could take over first.
+	for _, n := range rig.SiteOf(c, member) {
+		n.Kill()
+	}
+	return err
+}
+
+func (k kind) mend(c *cluster.Cluster, victim *cluster.Node) (err error) {
+	if victim.Host != nil {
+		c.Heal()
+		victim.Host.MendDisk()
+	}
+	if !k.strikesSite {
+		return victim.Revive()
+	}
+	for _, n := range rig.SiteOf(c, victim) {
+		err = errors.Join(err, n.Revive())
+	}
+	return err
 }

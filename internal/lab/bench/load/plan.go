@@ -162,8 +162,10 @@ func (p Plan) workers() int {
 	cores = max(cores-p.SpareCores, 1)
 	wanted := max(int(p.Rate/ratePerWorker), p.Gateways/gatewaysPerWorker)
 	// A process may open only so many files, and a stock client has a connection to every member.
-	needed := max(p.Gateways/(8*gatewaysPerWorker)+1, len(p.Machines))
-	return min(max(min(wanted, cores), needed), p.Gateways)
+	needed := max(p.Gateways/(8*gatewaysPerWorker)+1, len(p.Machines), len(p.Zones))
+	workers := min(wanted, cores)
+	workers -= workers % max(len(p.Zones), 1) // Every zone gets as many.
+	return min(max(workers, needed), p.Gateways)
 }
 
 // share is one worker's part of a plan.

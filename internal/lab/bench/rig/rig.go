@@ -37,7 +37,9 @@ type Config struct {
 	// Veth puts each server on a host of its own, behind a veth. Sites does that too, and delays
 	// the packets between sites. Impaired prepares for the caller to do so.
 	Veth, Impaired bool
-	Sites          RoundTrips
+	Sites          cluster.RoundTrips
+	// HidesZones tells no process which of the Sites it is in, as release 0.1.1 requires.
+	HidesZones bool
 	// BeforeLoad, if set, is called just before the gateways connect.
 	BeforeLoad func(context.Context, *Rig) error
 	Progress   io.Writer
@@ -51,7 +53,7 @@ func (c Config) Check() error {
 	case c.Stores != 0 && c.Stores < minStores:
 		return fmt.Errorf("--stores must be at least %d, one for each zone", minStores)
 	}
-	return cmp.Or(c.Sites.check(), c.Load.Check())
+	return cmp.Or(checkSites(c.Sites), c.Load.Check())
 }
 
 // Rig is a cluster under load.
@@ -104,6 +106,7 @@ func Run(
 func (r *Rig) run(
 	ctx context.Context, config Config, play func(context.Context, *Rig) error,
 ) (_ *load.Result, err error) {
+	config.nameZones()
 	if config.NeedsNetwork() {
 		if err := r.buildNetwork(&config); err != nil {
 			return nil, err
@@ -141,7 +144,7 @@ func (r *Rig) run(
 		fmt.Fprintf(config.Progress, "the leader had them after %.1f s and %d elections\n",
 			r.SetUp.ReportSeconds, r.Term()-firstTerm)
 	}
-	if err := r.separateSites(config.Sites); err != nil {
+	if err := r.separateSites(ctx, config); err != nil {
 		return nil, err
 	}
 	if config.BeforeLoad != nil {

@@ -24,12 +24,7 @@ const (
 	restAfterHandover = 2 * time.Second
 )
 
-// RoundTrips are those between three sites, over which members, relays and gateways are dealt in
-// turn. They are either one for every pair, or those from the first site to the second, from the
-// first to the third, and from the second to the third. Without any there is one site.
-type RoundTrips []time.Duration
-
-func (t RoundTrips) check() error {
+func checkSites(t cluster.RoundTrips) error {
 	if (len(t) > 1 && len(t) != sites) || (len(t) > 0 && slices.Min(t) <= 0) {
 		return errors.New("--sites wants one round trip or three, such as 2ms or 10ms,70ms,60ms")
 	}
@@ -86,27 +81,42 @@ func (r *Rig) buildNetwork(config *Config) (err error) {
 	return nil
 }
 
-func (r *Rig) separateSites(roundTrips RoundTrips) error {
-	if len(roundTrips) == 0 {
+// nameZones tells the servers and the gateways which site they are in.
+func (c *Config) nameZones() {
+	if len(c.Sites) == 0 || c.HidesZones {
+		return
+	}
+	c.Cluster.Zones = cluster.ThreeZones
+	if len(c.Sites) > 1 {
+		c.Cluster.Zones = cluster.TwoNearOneFar
+	}
+	c.Load.Zones = c.Cluster.Zones
+}
+
+func (r *Rig) separateSites(ctx context.Context, config Config) error {
+	if len(config.Sites) == 0 {
 		return nil
 	}
-	var hosts [sites][]*network.Host
-	for _, ofOneKind := range [][]*network.Host{
-		cluster.Hosts(r.Group.Members...), cluster.Hosts(r.Group.Relays...), r.GatewayHosts,
-	} {
-		for i, host := range ofOneKind {
-			hosts[i%sites] = append(hosts[i%sites], host)
-		}
-	}
-	for i, pair := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
-		distance := network.Impairment{Delay: roundTrips[i%len(roundTrips)] / 2}
-		links := network.Between(hosts[pair[0]], hosts[pair[1]])
-		if _, err := r.Network.Impair(distance, links...); err != nil {
+	r.sitesDiffer = len(config.Sites) > 1
+	if r.sitesDiffer && !config.HidesZones {
+		preferring, cancel := context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+		if err := r.Group.PreferZones(preferring, cluster.NearZones); err != nil {
 			return err
 		}
 	}
-	r.sitesDiffer = len(roundTrips) > 1
-	return nil
+	return r.Group.SeparateZones(config.Sites, r.GatewayHosts)
+}
+
+// SiteOf lists the members and relays that are dealt to the same site as a member.
+func SiteOf(c *cluster.Cluster, member *cluster.Node) (nodes []*cluster.Node) {
+	site := slices.Index(c.Members, member) % sites
+	for _, ofOneRole := range [][]*cluster.Node{c.Members, c.Relays} {
+		for i := site; i < len(ofOneRole); i += sites {
+			nodes = append(nodes, ofOneRole[i])
+		}
+	}
+	return nodes
 }
 
 // PlaceLeader moves the leader to the first site, if the sites differ.

@@ -84,6 +84,12 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 			running.Go(func() { r.watchRoutes(ctx, frontend, n) })
 		}
 	}
+	for _, name := range r.Topology.Zones {
+		who := history.Client{Name: "own-in-" + string(name)}
+		if err := startOwn(who, r.cluster.Addrs(), client.InZone(string(name))); err != nil {
+			return err
+		}
+	}
 	// The spare is asked all the time too, for it may be a new member or a copy of an old one.
 	spare := r.spares[cluster.Member]
 	conn, err := r.cluster.GRPC(spare)

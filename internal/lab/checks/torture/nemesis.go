@@ -31,6 +31,7 @@ type fault struct {
 	needsStores, needsTLS bool
 	// needsNetwork is for an ordinary fault that acts on real packets, or on the name server.
 	needsNetwork bool
+	needsZones   bool
 }
 
 // nemesis attacks one part of the cluster in rounds. A round injects up to three overlapping

@@ -32,7 +32,7 @@ var noises = []string{"loss-1-percent", "duplicated-reordered", "three-zones"}
 // NeedsNetwork says whether the run draws faults for which the process must call network.Isolate.
 // Without that, a run that names no faults leaves them out.
 func (c Config) NeedsNetwork() bool {
-	if c.XDP {
+	if c.XDP || c.Topology.Zones != nil {
 		return true
 	}
 	drawn := func(f fault) bool { return c.draws(f.name) }

@@ -90,7 +90,7 @@ func (s *storage) nemesis() *nemesis {
 		maxQuietTime: 3 * time.Second,
 		nodes:        s.cluster.Stores,
 		faults: slices.Concat(machineFaults, storageFaults, oldStateFaults,
-			storeFaults, verdictFaults, ordinaryFaults,
+			storeFaults, verdictFaults, ordinaryFaults, zoneFaults,
 			hostileFaults()),
 		victim: func(r *round) *cluster.Node { return r.oneOf(r.nodes) },
 		recovered: func(ctx context.Context, since time.Duration) error {

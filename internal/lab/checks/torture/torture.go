@@ -26,6 +26,7 @@
 //   - hostile.go: attackers with valid certificates.
 //   - sickness.go, reachability.go: gray failures, and who must still be served under them.
 //   - ordinary.go, payments.go: everyday faults, through which payments must go on.
+//   - zones.go: the loss of a whole zone, which is one of those.
 //   - longfaults.go, verdicts.go: faults that outlast the system's timers, and what `status` says
 //     meanwhile.
 //
@@ -35,6 +36,7 @@ package torture
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -66,7 +68,8 @@ const recoveryTimeout = time.Minute
 
 // Config describes a run.
 type Config struct {
-	Cluster  cluster.Config // if it has no Dir, a run that passes keeps only its history
+	Cluster  cluster.Config   // if it has no Dir, a run that passes keeps only its history
+	Topology cluster.Topology // if it has zones, it decides the number of members
 	Duration time.Duration
 	// Longest bounds how long a round holds its faults in force. If it is zero, faults are held
 	// only where they need to be, and then for 16 s.
@@ -97,7 +100,10 @@ func (c Config) Check() error {
 			return fmt.Errorf("%s needs --tls, and storage nodes if it attacks those", f.name)
 		}
 	}
-	for _, f := range ordinaryFaults {
+	for _, f := range slices.Concat(ordinaryFaults, zoneFaults) {
+		if slices.Contains(c.Faults, f.name) && f.needsZones && c.Topology.Zones == nil {
+			return fmt.Errorf("%s needs --zones", f.name)
+		}
 		if slices.Contains(c.Faults, f.name) && c.Cluster.Stores == 0 {
 			return fmt.Errorf("%s needs storage nodes, since it is judged by payments", f.name)
 		}
@@ -118,7 +124,7 @@ func (c Config) draws(name string) bool {
 
 // suits says whether the cluster has what a fault needs.
 func (c Config) suits(f fault) bool {
-	if f.needsNetwork && c.Cluster.Network == nil {
+	if (f.needsNetwork && c.Cluster.Network == nil) || (f.needsZones && c.Topology.Zones == nil) {
 		return false
 	}
 	return (c.Cluster.TLS || !f.needsTLS) && (c.Cluster.Stores > 0 || !f.needsStores)
@@ -166,6 +172,8 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		}
 	}
 	config.Cluster.Faulty = true
+	config.Cluster.Zones = config.Topology.Zones
+	config.Cluster.Members = cmp.Or(config.Topology.Members, config.Cluster.Members)
 	config.Cluster.Ranges = laidOutRanges
 	config.Cluster.Flags = map[cluster.Role][]string{
 		cluster.Member: {"--log-level", "debug"},
@@ -285,6 +293,9 @@ func (r *run) torture(ctx context.Context) error {
 		r.foundCarelessly(starting)
 	}
 	if err := r.cluster.Start(starting); err != nil {
+		return err
+	}
+	if err := r.separateZones(starting); err != nil {
 		return err
 	}
 	if err := r.startClients(loading, &background); err != nil {
