@@ -242,8 +242,7 @@ func nothingPointsUp(sources []source) (breaches []string) {
 	for _, s := range sources {
 		for tree, higher := range above {
 			for _, imported := range s.imports {
-				if under(s.dir, tree) && under(imported, higher...) &&
-					imported != "internal/pdext" {
+				if under(s.dir, tree) && under(imported, higher...) {
 					breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 				}
 			}

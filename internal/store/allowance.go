@@ -34,24 +34,32 @@ type allowance struct {
 	at   time.Duration
 }
 
-// allowReplicas charges the certificate of a node for new replicas, if it can afford them.
-func (n *node) allowReplicas(from uint64, count int) bool {
-	if !n.peersMayLie {
-		return true
-	}
-	name := n.coordinator.KnownHolder(from) // Nodes that are bound to none share one allowance.
-	a := n.allowances[name]
-	earned := (n.uptime() - a.at) / allowanceEvery
+// allowances is indexed by the name of a peer's certificate.
+type allowances map[string]allowance
+
+// charge takes count new replicas from an allowance, on a node that already holds so many.
+func (all allowances) charge(name string, count, held int, uptime time.Duration) bool {
+	a := all[name]
+	earned := (uptime - a.at) / allowanceEvery
 	a.at += earned * allowanceEvery
-	if len(n.replicas) < crowdedReplicas {
+	if held < crowdedReplicas {
 		a.used = max(a.used-int(earned), 0)
 	}
 	isAllowed := a.used+count <= maxAllowance
 	if isAllowed {
 		a.used += count
 	}
-	n.allowances[name] = a
+	all[name] = a
 	return isAllowed
+}
+
+// allowReplicas charges the certificate of a node for new replicas, if it can afford them.
+func (n *node) allowReplicas(from uint64, count int) bool {
+	if !n.peersMayLie {
+		return true
+	}
+	name := n.coordinator.KnownHolder(from) // Nodes that are bound to none share one allowance.
+	return n.allowances.charge(name, count, len(n.replicas), n.runningTime())
 }
 
 // chargeOwnSplit holds an honest leader to the allowance that its followers keep for it. A split
@@ -101,6 +109,3 @@ func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
 		}
 	}
 }
-
-// uptime is the node's count of ticks as a duration. It stands still while the process is paused.
-func (n *node) uptime() time.Duration { return time.Duration(n.now) * tickInterval }

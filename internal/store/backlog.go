@@ -46,8 +46,8 @@ func (f *follower) followBacklog(r *replica, id, match uint64) {
 
 // hasRoomForBacklog is false only for the longest of the oversized logs, and only while they exceed
 // maxBacklogBytes together. So one range that no copy can keep up with does not spoil the others.
-func (n *node) hasRoomForBacklog(r *replica) bool {
-	total, longest := n.oversizedLogs()
+func (groups *groupSet) hasRoomForBacklog(r *replica) bool {
+	total, longest := groups.oversizedLogs()
 	return total <= maxBacklogBytes || r.group.logBytes < longest
 }
 
@@ -58,12 +58,12 @@ func (n *node) hasRoomForBacklog(r *replica) bool {
 // An honest leader must still be able to replace a false one's entries. One entry is enough for
 // that, because Raft deletes all that follow it. With more, a false leader could put back those
 // that follow, and so replace one after another by a large one.
-func (n *node) limitAppend(r *replica, m *raftpb.Message) {
+func (groups *groupSet) limitAppend(r *replica, m *raftpb.Message) {
 	g := r.group
 	if len(m.Entries) == 0 || g.logBytes <= maxLogBytes {
 		return
 	}
-	if total, _ := n.oversizedLogs(); total <= maxBacklogBytes {
+	if total, _ := groups.oversizedLogs(); total <= maxBacklogBytes {
 		return
 	}
 	if g.isReplacing || m.Entries[0].GetIndex() > r.Last {
@@ -75,8 +75,8 @@ func (n *node) limitAppend(r *replica, m *raftpb.Message) {
 }
 
 // oversizedLogs measures, in bytes, the logs in memory that are beyond maxLogBytes.
-func (n *node) oversizedLogs() (total, longest int) {
-	for other := range n.groups.awake {
+func (groups *groupSet) oversizedLogs() (total, longest int) {
+	for other := range groups.awake {
 		if size := other.group.logBytes; size > maxLogBytes {
 			total += size
 			longest = max(longest, size)

@@ -87,10 +87,10 @@ func (n *node) answerConfirmRequest(from uint64, body []byte) {
 	n.send(from, wire.Message{Kind: wire.KindConfirmation, Body: signed})
 }
 
-func (n *node) noteConfirmation(from uint64, signed []byte) {
-	if n.reports.confirmations.awaited[from] && len(signed) <= maxConfirmationBytes {
-		delete(n.reports.confirmations.awaited, from)
-		n.reports.confirmations.unsent[from] = bytes.Clone(signed)
-		n.reports.wakeSender()
+func (q *reportQueue) noteConfirmation(from uint64, signed []byte) {
+	if q.confirmations.awaited[from] && len(signed) <= maxConfirmationBytes {
+		delete(q.confirmations.awaited, from)
+		q.confirmations.unsent[from] = bytes.Clone(signed)
+		q.wakeSender()
 	}
 }

@@ -25,8 +25,8 @@ func (n *node) answerCorroborationRequests(requests []pdext.CorroborationRequest
 }
 
 // holds says whether a replica here has exactly that descriptor, term and leader.
-func (n *node) holds(claimed *rangemap.Range) bool {
-	r := n.replicas[uint64(claimed.ID)]
+func (set *replicaSet) holds(claimed *rangemap.Range) bool {
+	r := set.replicas[uint64(claimed.ID)]
 	if r == nil {
 		return false
 	}

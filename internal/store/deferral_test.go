@@ -102,7 +102,7 @@ func asBusyFollower(t *testing.T, act func(n *node, r *replica, commit func(*raf
 			entry.Term = &term
 			inner := &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), Index: new(r.Last), Commit: entry.Index,
-				LogTerm: new(n.entryAt(r, r.Last).term), Entries: []*raftpb.Entry{entry},
+				LogTerm: new(r.entryAt(r.Last, n.disk).term), Entries: []*raftpb.Entry{entry},
 			}
 			n.deliver(r.PeerOn(leader), raftMessage(r, leader, term, inner), inner)
 			n.advance(r)

@@ -274,7 +274,7 @@ func TestAnAttestationOutlastsAKill(t *testing.T) {
 	}
 	c.await("only node 1 is awaited", func() bool { return slices.Equal(awaited(), []uint64{1}) })
 	c.hosts[2].stop()
-	rebooted.killAfter(func(n *node) { n.noteAttestation(1) })
+	rebooted.killAfter(func(n *node) { n.diskState.noteAttestation(1, n.disk) })
 	if nodes := awaited(); len(nodes) > 0 {
 		t.Fatalf("the node waits again for %v", nodes)
 	}

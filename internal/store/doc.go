@@ -86,9 +86,9 @@
 //
 // A node has no notaries before its cluster's upgrade is finalized, or under PD. The guards for
 // that are packages attest and stampcheck, and the files whose names begin with level1_.
-// After an unverified start, a replica abstains until the nodes of its
-// range's other replicas have attested the disk: each fences the earlier incarnations, and shows
-// the last stamp that it stored before it relied on their messages.
+// After an unverified start, a replica abstains until the nodes of its range's other replicas have
+// attested the disk: each fences the earlier incarnations, and shows the last stamp that it stored
+// before it relied on their messages.
 //
 // Nodes get their notaries at different moments, and notaries know nothing of earlier promises. So
 // three things outlast the switch:

@@ -32,7 +32,7 @@ func (n *node) reclaimErased(r *replica) {
 			n.reclaimErased(r)
 		}
 	}
-	n.reclaimLog(r)
+	r.reclaimLog(n.disk)
 	n.afterCommit(func() {
 		n.disk.Compact(keys, func() { _ = p.post(p.backgroundCtx, compacted) })
 	})
@@ -40,6 +40,6 @@ func (n *node) reclaimErased(r *replica) {
 
 // reclaimLog has the span of a replica's log compacted after this turn, if it takes much space.
 // Every value was once in an entry, and the tombstone of a dropped entry is small too.
-func (n *node) reclaimLog(r *replica) {
-	n.disk.ReclaimLog(r.id(), minErasedBytes)
+func (r *replica) reclaimLog(disk *engine.Disk) {
+	disk.ReclaimLog(r.id(), minErasedBytes)
 }

@@ -178,7 +178,7 @@ func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		n.peersMayLie = true
 		commit(new(raftpb.Entry))
-		base := n.entryAt(r, r.Last)
+		base := r.entryAt(r.Last, n.disk)
 		leader := n.id%3 + 1
 		term := base.term + 2
 		offer := func(firstTerm uint64, data []byte) {
@@ -255,7 +255,7 @@ func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) 
 		if !n.allowReplicas(honest, maxAllowance) {
 			t.Error("one certificate has used up the allowance of another")
 		}
-		anHourAgo := allowance{used: maxAllowance, at: n.uptime() - time.Hour}
+		anHourAgo := allowance{used: maxAllowance, at: n.runningTime() - time.Hour}
 		n.allowances["thief"] = anHourAgo
 		if !n.allowReplicas(thief, maxAllowance) {
 			t.Error("an allowance is never earned again")

@@ -41,7 +41,7 @@ func (c *cluster) addFifth(key []byte) (node uint64) {
 func proposePromotion(n *node, r *replica, node uint64) *raftpb.Message {
 	n.wake(r)
 	n.advance(r)
-	before := n.entryAt(r, r.Last)
+	before := r.entryAt(r.Last, n.disk)
 	n.proposeChange(r, rangedesc.Change{
 		Kind: rangedesc.Promote, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(node),
 	}, nil)

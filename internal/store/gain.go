@@ -24,11 +24,11 @@ type gain struct {
 // watchGain is for a learner that lacks lag entries of the log. A copy that has been accepted is
 // moving, since the link ends one that stalls. After it, the learner gains whenever it lacks fewer
 // entries than ever before. A learner whose copy keeps beginning again gains nothing.
-func (n *node) watchGain(r *replica, f *follower, lag uint64) {
+func (b *copyBudget) watchGain(r *replica, f *follower, lag uint64, now tick) {
 	if f.spentCopies > maxFailedCopies {
 		return
 	}
-	last := n.copies.gains[r.id()]
+	last := b.gains[r.id()]
 	switch {
 	case f.copying != nil && f.copying.accepted.Load():
 		last.sentBytes = f.copying.sentBytes.Load()
@@ -39,17 +39,17 @@ func (n *node) watchGain(r *replica, f *follower, lag uint64) {
 	default:
 		return
 	}
-	last.at = n.now
-	n.copies.gains[r.id()] = last
+	last.at = now
+	b.gains[r.id()] = last
 }
 
-func (n *node) advancingCopies() (copies []rangemap.CopyProgress) {
-	maps.DeleteFunc(n.copies.gains, func(_ uint64, g gain) bool { return n.now-g.at > gainTicks })
-	for _, id := range slices.Sorted(maps.Keys(n.copies.gains)) {
+func (b *copyBudget) advancingCopies(now tick) (copies []rangemap.CopyProgress) {
+	maps.DeleteFunc(b.gains, func(_ uint64, g gain) bool { return now-g.at > gainTicks })
+	for _, id := range slices.Sorted(maps.Keys(b.gains)) {
 		copies = append(copies, rangemap.CopyProgress{
 			Range:     rangemap.RangeID(id),
-			SentBytes: int64(n.copies.gains[id].sentBytes),
-			Bytes:     int64(n.copies.gains[id].bytes),
+			SentBytes: int64(b.gains[id].sentBytes),
+			Bytes:     int64(b.gains[id].bytes),
 		})
 	}
 	return copies

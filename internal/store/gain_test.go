@@ -43,8 +43,8 @@ func TestOnlyALearnerThatGetsNearerGains(t *testing.T) {
 		f := new(follower)
 		expect := func(what string, lag uint64, want bool) {
 			clear(n.copies.gains)
-			n.watchGain(r, f, lag)
-			if gained := len(n.advancingCopies()) > 0; gained != want {
+			n.copies.watchGain(r, f, lag, n.now)
+			if gained := len(n.copies.advancingCopies(n.now)) > 0; gained != want {
 				t.Errorf("%s counts as a gain: %t", what, gained)
 			}
 		}

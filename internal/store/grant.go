@@ -49,8 +49,8 @@ func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
 }
 
 // suspendCopy pauses or ends a copy that lacks a grant.
-func (n *node) suspendCopy(f *follower) {
-	if n.copies.heartbeats-f.grantedAtHeartbeat >= heartbeatsPerGrant {
+func (b *copyBudget) suspendCopy(f *follower) {
+	if b.heartbeats-f.grantedAtHeartbeat >= heartbeatsPerGrant {
 		f.cancelCopy()
 	} else if f.copying != nil {
 		f.copying.isPaused.Store(true)

@@ -42,13 +42,13 @@ func (r *replica) raisesMajority(c *rangedesc.Change) bool {
 
 // isReadyToGrow is for a step that is otherwise safe. If it raises the majority, it begins to hold
 // writes back, and the step then has its whole time again.
-func (n *node) isReadyToGrow(r *replica, s *step, after rangedesc.Descriptor) bool {
+func (r *replica) isReadyToGrow(s *step, after rangedesc.Descriptor, now tick) bool {
 	if !r.raisesMajority(&s.change) {
 		return true
 	}
 	if !s.holdsWrites {
 		s.holdsWrites = true
-		s.beganAt = n.now
+		s.beganAt = now
 	}
 	r.group.held.isOn = true
 	matched := r.group.matched()

@@ -88,7 +88,7 @@ var errIDInUse = errors.New("a split gives a new range the ID of another")
 func (n *node) checkPieces(pieces []rangedesc.Descriptor) error {
 	var ids []uint64
 	for _, piece := range pieces {
-		if n.replicas[piece.Region.Id] != nil && !n.hasTombstone(piece) {
+		if n.replicas[piece.Region.Id] != nil && !hasTombstone(piece, n.disk, n.id) {
 			return fmt.Errorf("%w, %d", errIDInUse, piece.Region.Id)
 		}
 		ids = append(ids, piece.Region.Id)

@@ -21,8 +21,9 @@ import (
 // commitAsLeader is a message that appends proposals to r's log in a new term, and commits them.
 func commitAsLeader(n *node, r *replica, proposals ...wire.Proposal) *raftpb.Message {
 	m := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Index: new(r.Last), LogTerm: new(n.entryAt(r, r.Last).term),
-		Commit: new(r.Last + uint64(len(proposals))),
+		Type: raftpb.MsgApp.Enum(), Index: new(r.Last),
+		LogTerm: new(r.entryAt(r.Last, n.disk).term),
+		Commit:  new(r.Last + uint64(len(proposals))),
 	}
 	for i, p := range proposals {
 		entry := &raftpb.Entry{Term: new(r.Term + 9), Index: new(r.Last + 1 + uint64(i))}

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -82,7 +83,7 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 	h := new(sentHeartbeat)
 	err := p.call(ctx, func(n *node) {
 		h.known = n.fence
-		n.meter.takeLatency()
+		n.meter.TakeLatency()
 		h.Heartbeat = n.stats()
 		h.mustList = n.mustListNodes()
 		h.mustRedraw = n.mustRedrawCandidates()
@@ -194,7 +195,7 @@ func (s *session) takeReply(
 	}
 	if len(reply.Letters) > 0 {
 		if err := p.post(ctx, func(n *node) {
-			n.notaries.TakeLetters(reply.Letters, n.banned)
+			n.notaries.TakeLetters(reply.Letters, n.rebuilds.banned)
 		}); err != nil {
 			return err
 		}
@@ -275,18 +276,18 @@ func (n *node) stats() pdext.Heartbeat {
 		ReceivingSnapCount: uint32(len(n.copies.receiving)),
 		SlowScore:          uint64(min(max(100*n.syncTime/slowSync, 1), 100)),
 		Interval: &pdpb.TimeInterval{
-			StartTimestamp: now - uint64(loadWindow.Seconds()),
+			StartTimestamp: now - uint64(traffic.Window.Seconds()),
 			EndTimestamp:   now,
 		},
 	}
-	total := n.meter.total()
-	stats.BytesRead = total.readBytes
-	stats.KeysRead = total.readKeys
-	stats.BytesWritten = total.writeBytes
-	stats.KeysWritten = total.writeKeys
+	total := n.meter.Total()
+	stats.BytesRead = total.ReadBytes
+	stats.KeysRead = total.ReadKeys
+	stats.BytesWritten = total.WriteBytes
+	stats.KeysWritten = total.WriteKeys
 	h := pdext.Heartbeat{Stats: stats}
 	h.Node = pdext.Node{
-		Latency:             n.meter.latency(),
+		Latency:             n.meter.Latency(),
 		CopyBytesPerS:       n.CopyBytesPerS,
 		HighestTimestamp:    n.highestTimestamp,
 		HighestID:           n.highestID,
@@ -294,7 +295,7 @@ func (n *node) stats() pdext.Heartbeat {
 	}
 	// Even an empty list is sent, since a missing one says that the node does not tell.
 	h.Inherited = append([]rangemap.Copy{}, n.inheritedCopies()...)
-	h.Advancing = append([]rangemap.CopyProgress{}, n.advancingCopies()...)
+	h.Advancing = append([]rangemap.CopyProgress{}, n.copies.advancingCopies(n.now)...)
 	return h
 }
 

@@ -392,7 +392,8 @@ func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
 			entry.Data = wire.Proposal{Write: make([]byte, size)}.Encode()
 			n.disk.Fail(n.commit())
 			inner := &raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), Index: &after, LogTerm: new(n.entryAt(r, after).term),
+				Type: raftpb.MsgApp.Enum(), Index: &after,
+				LogTerm: new(r.entryAt(after, n.disk).term),
 				Entries: []*raftpb.Entry{entry},
 			}
 			n.deliver(r.PeerOn(1), raftMessage(r, 1, term, inner), inner)
@@ -467,7 +468,7 @@ func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 				}
 				entries[0].Data = wire.Proposal{Write: make([]byte, largeBytes)}.Encode()
 				n.disk.Fail(n.commit())
-				logTerm := n.entryAt(r, large-1).term
+				logTerm := r.entryAt(large-1, n.disk).term
 				for part := range slices.Chunk(entries, perMessage) {
 					inner := &raftpb.Message{
 						Type: raftpb.MsgApp.Enum(), Index: new(*part[0].Index - 1),
@@ -483,7 +484,7 @@ func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 			}
 			inner := &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), Index: &committed,
-				LogTerm: new(n.entryAt(r, committed).term),
+				LogTerm: new(r.entryAt(committed, n.disk).term),
 				Entries: []*raftpb.Entry{{Term: new(r.Term + 1), Index: new(committed + 1)}},
 			}
 			n.deliver(r.PeerOn(1), raftMessage(r, 1, r.Term+1, inner), inner)

@@ -134,7 +134,7 @@ func TestAFalseNoticeDoesNotRemoveALeavingLeader(t *testing.T) {
 				r := n.replicaAt(key)
 				n.deliver(r.PeerOn(from), wire.Message{
 					Kind: wire.KindRemoved, Range: r.id(), From: r.PeerOn(from).Id, To: r.self.Id,
-					Index: removal, Term: n.entryAt(r, removal).term,
+					Index: removal, Term: r.entryAt(removal, n.disk).term,
 				}, nil)
 			})
 			isBelieved := func() bool {

@@ -101,9 +101,9 @@ func TestALetterFromABannedNodeIsNotAnswered(t *testing.T) {
 	probe := notary.Probe{Number: 1}.Append(nil)
 	var answers []seats.Letter
 	c.hosts[0].inspect(func(n *node) {
-		n.banned[8] = true
+		n.rebuilds.banned[8] = true
 		n.notaries.TakeLetters([]seats.Letter{{Peer: 8, Body: probe}, {Peer: 9, Body: probe}},
-			n.banned)
+			n.rebuilds.banned)
 		answers = n.notaries.LettersToSend(nil)
 	})
 	if len(answers) != 1 || answers[0].Peer != 9 {

@@ -97,11 +97,11 @@ func (n *node) introduce(node uint64) {
 // noteAttestation records that a node has attested the disk. It is synced in this turn, before any
 // vote or acknowledgement that it allows. That node may be dead by the next start, which would then
 // wait for it in ranges that have come to count on this one.
-func (n *node) noteAttestation(node uint64) {
-	if n.diskState.IDFloor != 0 && !n.diskState.AttestedBy[node] {
-		n.diskState.AttestedBy[node] = true
-		n.disk.Set(engine.Key(engine.KeyAttested, node), nil)
-		n.disk.MustSync = true
+func (d *diskState) noteAttestation(node uint64, disk *engine.Disk) {
+	if d.IDFloor != 0 && !d.AttestedBy[node] {
+		d.AttestedBy[node] = true
+		disk.Set(engine.Key(engine.KeyAttested, node), nil)
+		disk.MustSync = true
 	}
 }
 
@@ -131,7 +131,7 @@ func (n *node) useAdvanceAttestations(inherits bool) {
 	for node, generation := range generations {
 		n.disk.Delete(engine.Key(engine.KeyAdvance, node))
 		if inherits && generation == n.history.Current.Generation {
-			n.noteAttestation(node)
+			n.diskState.noteAttestation(node, n.disk)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (n *node) awaitedNodes() []uint64 {
 		}
 	}
 	for r := range n.diskState.recovering {
-		for _, p := range n.votersYetToReply(r) {
+		for _, p := range n.diskState.votersYetToReply(r) {
 			if !n.alive(p) {
 				awaited[p.StoreId] = true
 			}

@@ -73,24 +73,24 @@ func (a voterState) isAheadOf(last entryID) bool {
 
 // beginRecovery makes a replica that is being loaded or created abstain, unless it need not ask or
 // has already asked.
-func (n *node) beginRecovery(r *replica) {
-	oldVoters := len(n.oldVotersIn(r.Region.Peers))
-	if r.self.Id > n.diskState.IDFloor || oldVoters < minRecoveryVoters {
+func (d *diskState) beginRecovery(r *replica, disk *engine.Disk) {
+	oldVoters := len(d.oldVotersIn(r.Region.Peers))
+	if r.self.Id > d.IDFloor || oldVoters < minRecoveryVoters {
 		return
 	}
 	r.recovery = new(logRecovery)
 	decode := func(data []byte) error { return json.Unmarshal(data, r.recovery) }
-	n.disk.Get(engine.Key(engine.KeyRecovery, r.id()), decode)
-	if r.recovery.Floor != n.diskState.IDFloor || r.recovery.Replica != r.self.Id {
-		r.recovery = n.newRecovery(r)
-		n.diskState.recovering[r] = true
+	disk.Get(engine.Key(engine.KeyRecovery, r.id()), decode)
+	if r.recovery.Floor != d.IDFloor || r.recovery.Replica != r.self.Id {
+		r.recovery = d.newRecovery(r)
+		d.recovering[r] = true
 	}
 }
 
 // oldVotersIn returns the voters in a list that are from before the unverified start.
-func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
+func (d *diskState) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
 	for _, p := range peers {
-		if rangedesc.Votes(p) && p.Id <= n.diskState.IDFloor {
+		if rangedesc.Votes(p) && p.Id <= d.IDFloor {
 			old = append(old, p)
 		}
 	}
@@ -99,21 +99,21 @@ func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
 
 // possibleFifthVoters returns the learners from before the unverified start, if a list has four
 // voters. A write could then be on three replicas, of which only two are among those four.
-func (n *node) possibleFifthVoters(peers []*metapb.Peer) (learners []*metapb.Peer) {
+func (d *diskState) possibleFifthVoters(peers []*metapb.Peer) (learners []*metapb.Peer) {
 	if (rangedesc.Descriptor{Region: &metapb.Region{Peers: peers}}).CountVoters() != 4 {
 		return nil
 	}
 	for _, p := range peers {
-		if !rangedesc.Votes(p) && p.Id <= n.diskState.IDFloor {
+		if !rangedesc.Votes(p) && p.Id <= d.IDFloor {
 			learners = append(learners, p)
 		}
 	}
 	return learners
 }
 
-func (n *node) newRecovery(r *replica) *logRecovery {
+func (d *diskState) newRecovery(r *replica) *logRecovery {
 	return &logRecovery{
-		Floor:   n.diskState.IDFloor,
+		Floor:   d.IDFloor,
 		Replica: r.self.Id,
 		Answers: map[uint64]voterState{},
 	}
@@ -128,28 +128,28 @@ func (n *node) awaitsLaterVoters(r *replica, m wire.Message) bool {
 		return false
 	}
 	outgoing := rangedesc.Descriptor{Region: &metapb.Region{Peers: m.Peers}}.Outgoing()
-	voters := slices.DeleteFunc(n.oldVotersIn(m.Peers), func(p *metapb.Peer) bool {
+	voters := slices.DeleteFunc(n.diskState.oldVotersIn(m.Peers), func(p *metapb.Peer) bool {
 		return p == outgoing
 	})
-	voters = append(voters, n.possibleFifthVoters(m.Peers)...)
+	voters = append(voters, n.diskState.possibleFifthVoters(m.Peers)...)
 	if len(voters) < minLaterVoters {
 		return false
 	}
 	// The voters of its own list have been dealt with, unless they were too few to be asked.
-	if own := n.oldVotersIn(r.Region.Peers); len(own) >= minRecoveryVoters {
+	if own := n.diskState.oldVotersIn(r.Region.Peers); len(own) >= minRecoveryVoters {
 		voters = slices.DeleteFunc(voters, func(p *metapb.Peer) bool {
 			return hasNode(own, p.StoreId)
 		})
 	}
 	if r.recovery == nil {
-		r.recovery = n.newRecovery(r)
+		r.recovery = n.diskState.newRecovery(r)
 	}
 	r.recovery.laterVoters = rangedesc.Descriptor{Region: &metapb.Region{Peers: voters}}
 	mayAsk := n.now >= r.recovery.askAt
 	awaits := false
 	for _, p := range voters {
 		_, answered := r.recovery.Answers[p.StoreId]
-		if p.StoreId != n.id && !answered && !n.gone[p.StoreId] {
+		if p.StoreId != n.id && !answered && !n.diskState.Gone[p.StoreId] {
 			awaits = true
 			if mayAsk {
 				slog.Debug("asked a voter of a later list", "node", n.id, "range", r.id())
@@ -161,12 +161,12 @@ func (n *node) awaitsLaterVoters(r *replica, m wire.Message) bool {
 }
 
 // votersYetToReply returns the voters, certain or possible, that have yet to answer r.
-func (n *node) votersYetToReply(r *replica) (voters []*metapb.Peer) {
-	fifth := n.possibleFifthVoters(r.Region.Peers)
+func (d *diskState) votersYetToReply(r *replica) (voters []*metapb.Peer) {
+	fifth := d.possibleFifthVoters(r.Region.Peers)
 	for _, p := range r.Region.Peers {
 		_, answered := r.recovery.Answers[p.StoreId]
 		mayVote := rangedesc.Votes(p) || slices.Contains(fifth, p)
-		if p != r.self && mayVote && !answered && !n.gone[p.StoreId] {
+		if p != r.self && mayVote && !answered && !d.Gone[p.StoreId] {
 			voters = append(voters, p)
 		}
 	}
@@ -175,7 +175,7 @@ func (n *node) votersYetToReply(r *replica) (voters []*metapb.Peer) {
 
 func (n *node) tickRecoveries() {
 	for r := range n.diskState.recovering {
-		voters := n.votersYetToReply(r)
+		voters := n.diskState.votersYetToReply(r)
 		switch {
 		case !n.hasReplica(r):
 			delete(n.diskState.recovering, r)
@@ -216,7 +216,7 @@ func (n *node) answerRecovery(from *metapb.Peer, m wire.Message) {
 		if r.self.Id != m.To && !rangedesc.Votes(r.self) {
 			last = r.Applied
 		}
-		state = voterState{r.Term, n.entryAt(r, last).term, last}
+		state = voterState{r.Term, r.entryAt(last, n.disk).term, last}
 	} else {
 		// A voter that was removed has no log left, but may have kept the position of a committed
 		// entry, which every later leader must have.
@@ -253,11 +253,11 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m wire.Message) {
 		if wasAsked && len(r.recovery.Answers) < wire.MaxListed && !n.mustAbstain(r) {
 			n.forgoVoteIn(r, state.Term)
 			r.recovery.Answers[from] = state
-			n.saveRecovery(r) // Once r has the later list, nothing would make it ask again.
+			r.saveRecovery(n.disk) // Once r has the later list, nothing would make it ask again.
 		}
 	case earlier.isAheadOf(entryID{state.LastIndex, state.LastTerm}):
 		r.recovery.Answers[from] = state
-		n.saveRecovery(r) // That node may be dead by the next start.
+		r.saveRecovery(n.disk) // That node may be dead by the next start.
 	}
 }
 
@@ -286,14 +286,14 @@ func (n *node) endRecovery(r *replica) {
 	}
 	r.Vote = cmp.Or(r.Vote, r.self.Id)
 	r.saveProgress(n.disk)
-	n.saveRecovery(r)
+	r.saveRecovery(n.disk)
 	delete(n.diskState.recovering, r)
 	n.groups.toWake[r] = true
 }
 
-func (n *node) saveRecovery(r *replica) {
-	n.disk.Set(engine.Key(engine.KeyRecovery, r.id()), wire.EncodeJSON(r.recovery))
-	n.disk.MustSync = true
+func (r *replica) saveRecovery(disk *engine.Disk) {
+	disk.Set(engine.Key(engine.KeyRecovery, r.id()), wire.EncodeJSON(r.recovery))
+	disk.MustSync = true
 }
 
 // mayElect returns false for a message that would have r vote for a log, its own included, that is
@@ -307,14 +307,14 @@ func (n *node) mayElect(r *replica, m *raftpb.Message) bool {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		last = entryID{m.GetIndex(), m.GetLogTerm()}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		last = n.entryAt(r, r.Last)
+		last = r.entryAt(r.Last, n.disk)
 	default:
 		return true
 	}
 	mayAsk := n.now >= r.recovery.askAt
 	isBehind := false
 	for node, state := range r.recovery.Answers {
-		if state.isAheadOf(last) && !n.gone[node] {
+		if state.isAheadOf(last) && !n.diskState.Gone[node] {
 			slog.Debug("withheld a vote from a log that may lack a forgotten entry", "node", n.id,
 				"range", r.id())
 			isBehind = true

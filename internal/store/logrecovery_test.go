@@ -37,7 +37,7 @@ func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
 	var late *raftpb.Message
 	removed.inspect(func(n *node) {
 		r := n.replicaAt(key)
-		last := n.entryAt(r, r.Last)
+		last := r.entryAt(r.Last, n.disk)
 		late = &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), Index: &last.index, LogTerm: &last.term,
 			Commit: &last.index,
@@ -111,7 +111,7 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 		r := n.replicaAt(key)
 		lower = r.recovery.Answers[1]
 		r.recovery.Answers[1] = voterState{lower.Term, lower.LastTerm, lower.LastIndex + 100}
-		n.saveRecovery(r)
+		r.saveRecovery(n.disk)
 	})
 	rebooted.killAfter(func(n *node) {
 		reply := wire.Message{
@@ -137,7 +137,7 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 	c.awaitQuiescence()
 	c.hostOf(3).inspect(func(n *node) {
 		r := n.replicaAt(nil)
-		committed := n.lastApplied(r)
+		committed := r.lastApplied(n.disk)
 		n.destroyRemoved(r, committed, "a test")
 		n.answerRecovery(r.PeerOn(1), wire.Message{Kind: wire.KindRecoveryRequest, Range: r.id()})
 		var state voterState
@@ -260,7 +260,7 @@ func TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm(t *testing.T) {
 	c.hosts[0].inspect(func(n *node) {
 		r := n.replicaAt(key)
 		term = r.Term + 1
-		last = n.entryAt(r, r.Last)
+		last = r.entryAt(r.Last, n.disk)
 	})
 	c.hosts[0].stop()
 	for _, h := range []*host{rolledBack, later} {

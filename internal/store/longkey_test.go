@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/traffic"
 )
 
 func TestLongKeysThatAreReadGiveAShortSplitKeyBetweenThem(t *testing.T) {
@@ -18,17 +19,17 @@ func TestLongKeysThatAreReadGiveAShortSplitKeyBetweenThem(t *testing.T) {
 		"raw":           bytes.Clone,
 		"transactional": keycodec.Encode,
 	} {
-		m := newMeter()
+		m := traffic.NewMeter()
 		var positions [][]byte
-		for i := range maxSamples {
+		for i := range traffic.MaxSamples {
 			key := fmt.Sprintf("%02d/", i) + strings.Repeat("x", 2*rangemap.MaxKeyBytes)
 			positions = append(positions, positionOf([]byte(key)))
-			m.add(1, mvcc.Load{Position: positions[i]}, mvcc.Load{}, time.Millisecond)
+			m.Add(1, mvcc.Load{Position: positions[i]}, mvcc.Load{}, time.Millisecond)
 		}
-		m.endWindow()
-		middle := m.of(1).busiestMiddle(func([]byte) bool { return true })
-		divides := bytes.Compare(positions[maxSamples/4], middle) < 0 &&
-			bytes.Compare(middle, positions[3*maxSamples/4]) < 0
+		m.EndWindow()
+		middle := m.Of(1).BusiestMiddle(func([]byte) bool { return true })
+		divides := bytes.Compare(positions[traffic.MaxSamples/4], middle) < 0 &&
+			bytes.Compare(middle, positions[3*traffic.MaxSamples/4]) < 0
 		if !divides || len(middle) > rangemap.MaxKeyBytes {
 			t.Errorf("%s: the split key has %d bytes, and begins %.20q", kind, len(middle), middle)
 		}

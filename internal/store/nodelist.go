@@ -53,7 +53,7 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 	})
 	for _, node := range nodes {
 		n.nodeList.registered[node.Id] = true
-		n.gone[node.Id] = isGone(node) || n.banned[node.Id]
+		n.gone[node.Id] = isGone(node) || n.rebuilds.banned[node.Id]
 		if node.State == metapb.StoreState_Tombstone {
 			n.mesh.SetAddr(node.Id, "")
 		} else if node.Id != n.id {

@@ -64,6 +64,6 @@ func (n *node) takeSeating(seating pdext.Seating) {
 	n.notaries.Adopt(seating.Assignment, func(node uint64) bool {
 		// The list of nodes may be older than the seating, which however omits former notaries.
 		isListedAsGone := n.gone[node] && seating.Addrs[node] == ""
-		return slices.Contains(seating.Gone, node) || n.banned[node] || isListedAsGone
+		return slices.Contains(seating.Gone, node) || n.rebuilds.banned[node] || isListedAsGone
 	})
 }

@@ -77,6 +77,6 @@ func (n *node) failWritesIfStalled() {
 		return
 	}
 	for r := range n.groups.awake {
-		n.failWaiters(r)
+		r.failWaiters()
 	}
 }

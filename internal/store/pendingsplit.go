@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -54,10 +55,10 @@ const (
 // pendingSplits follows the changes in r's log that it has not applied.
 func (n *node) pendingSplits(r *replica) (splits []pendingSplit) {
 	isKnownHere := func(piece rangedesc.Descriptor) bool {
-		return n.replicas[piece.Region.Id] != nil || n.hasTombstone(piece)
+		return n.replicas[piece.Region.Id] != nil || hasTombstone(piece, n.disk, n.id)
 	}
 	current := r.Descriptor
-	for _, entry := range n.unappliedEntries(r) {
+	for _, entry := range r.unappliedEntries(n.disk) {
 		p, err := proposalIn(entry)
 		if err != nil || p.Change == nil {
 			continue
@@ -78,14 +79,14 @@ func (n *node) pendingSplits(r *replica) (splits []pendingSplit) {
 	return splits
 }
 
-func (n *node) unappliedEntries(r *replica) []*raftpb.Entry {
+func (r *replica) unappliedEntries(disk *engine.Disk) []*raftpb.Entry {
 	if r.group != nil {
 		return r.group.entriesAfter(r.Applied)
 	}
 	if r.Applied == r.Last {
 		return nil
 	}
-	entries := r.loadLog(n.disk)
+	entries := r.loadLog(disk)
 	return entries[min(r.Applied-r.Base, uint64(len(entries))):]
 }
 
@@ -142,7 +143,7 @@ func byHistory(h rangedesc.History) func(pendingSplit) fate {
 
 // byRoutes judges splits by the route of each piece's first key. A piece keeps that key for as long
 // as it lists a replica that does not exist, because a merge needs every replica.
-func (n *node) byRoutes(routes []*pdpb.Region) func(pendingSplit) fate {
+func byRoutes(routes []*pdpb.Region, self uint64) func(pendingSplit) fate {
 	return func(split pendingSplit) fate {
 		found := fateNeedless
 		for _, piece := range split.pieces {
@@ -150,7 +151,7 @@ func (n *node) byRoutes(routes []*pdpb.Region) func(pendingSplit) fate {
 			switch {
 			case route.Region == nil || !split.isOvertakenBy(route):
 				found = fateUnknown
-			case route.Region.Id == piece.Region.Id && route.Peer(piece.PeerOn(n.id).Id) != nil:
+			case route.Region.Id == piece.Region.Id && route.Peer(piece.PeerOn(self).Id) != nil:
 				return fateCommitted
 			}
 		}
@@ -188,7 +189,8 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 	for _, split := range splits {
 		spans = append(spans, split.before.Region)
 	}
-	offers := n.offeredInPlaceOf(r) // A piece that needs this node's vote may have no route.
+	// A piece that needs this node's vote may have no route.
+	offers := n.copies.offeredInPlaceOf(r, n.now)
 	c := n.coordinator.Leader()
 	request := &pdpb.BatchScanRegionsRequest{
 		Header: c.Header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
@@ -207,7 +209,7 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 			for _, offered := range offers {
 				routes = append(routes, &pdpb.Region{Region: offered})
 			}
-			n.settleSplits(r, n.byRoutes(routes))
+			n.settleSplits(r, byRoutes(routes, n.id))
 		})
 	})
 }

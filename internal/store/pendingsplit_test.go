@@ -366,7 +366,7 @@ func TestSealedReplicaAppliesNoPendingSplit(t *testing.T) {
 		repaired.Peers = slices.DeleteFunc(slices.Clone(repaired.Peers), func(p *metapb.Peer) bool {
 			return p.StoreId == l.n.id
 		})
-		l.n.settleSplits(l.r, l.n.byRoutes([]*pdpb.Region{{Region: &repaired}}))
+		l.n.settleSplits(l.r, byRoutes([]*pdpb.Region{{Region: &repaired}}, l.n.id))
 		remove(l, &l.history)
 		l.expect(t, laggardDiscarded)
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/primary"
 	"github.com/ledgerline/meridian/internal/store/stampcheck"
+	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -42,7 +43,7 @@ type process struct {
 	volume      *engine.Volume
 	// kv is the service to clients.
 	kv         kvapi.Service
-	meter      *meter
+	meter      *traffic.Meter
 	notaries   *countersign.Notaries
 	bans       *bancheck.Gate
 	stamps     *stampcheck.Checker

@@ -46,10 +46,10 @@ func (news *leaderNews) showsLag(now tick, applied uint64) bool {
 
 // noteLeaderNews looks at a Raft message that r is about to be given. Raft caps the commit index in
 // a heartbeat at what the follower is known to have, so the leader puts the real one in m.Index.
-func (n *node) noteLeaderNews(r *replica, m wire.Message, inner *raftpb.Message) {
+func (r *replica) noteLeaderNews(m wire.Message, inner *raftpb.Message, now tick) {
 	sentByLeader := inner.GetType() == raftpb.MsgApp || inner.GetType() == raftpb.MsgHeartbeat
 	if sentByLeader && inner.GetTerm() >= r.Term {
-		r.fromLeader.note(n.now, inner.GetTerm(), max(inner.GetCommit(), m.Index), r.Applied)
+		r.fromLeader.note(now, inner.GetTerm(), max(inner.GetCommit(), m.Index), r.Applied)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -126,7 +127,7 @@ func (n *node) replay(r *replica, current *rangedesc.Descriptor, entry *raftpb.E
 	return nil
 }
 
-func (n *node) followChange(
+func (set *replicaSet) followChange(
 	r *replica, current *rangedesc.Descriptor, c rangedesc.Change, index uint64,
 ) error {
 	descriptors, err := current.After(c, index)
@@ -134,7 +135,7 @@ func (n *node) followChange(
 		return nil // Every replica refuses this change.
 	}
 	if c.Kind == rangedesc.Absorb {
-		source := n.replicas[current.Merge.Source.Id]
+		source := set.replicas[current.Merge.Source.Id]
 		if source == nil || !source.sealed || !source.IsFrozenFor(current.Merge) {
 			return fmt.Errorf("range %d is not here to be absorbed", current.Merge.Source.Id)
 		}
@@ -158,10 +159,10 @@ func (n *node) carryOut(order pdext.Order) error {
 	if source != nil {
 		watermarks = source.Watermarks
 		n.dropWithTombstone(source, source.Region.Peers)
-		n.deleteAllBut(source.Region, descriptors)
+		deleteAllBut(source.Region, descriptors, n.disk)
 	}
 	// A restored coordinator must start above this time, or its transactions would be refused.
-	now := max(n.rebuildTime, n.coordinator.Issued.Reached(0))
+	now := max(n.rebuilds.time, n.coordinator.Issued.Reached(0))
 	watermarks = watermarks.Max(mvcc.Watermarks{Rebuilt: now, Newest: now})
 	for _, s := range descriptors {
 		if source == nil {
@@ -203,9 +204,9 @@ func (n *node) descriptorsFor(
 }
 
 // deleteAllBut deletes a range's data, except for that of some ordered ranges within it.
-func (n *node) deleteAllBut(whole *metapb.Region, kept []rangedesc.Descriptor) {
+func deleteAllBut(whole *metapb.Region, kept []rangedesc.Descriptor, disk *engine.Disk) {
 	deleteKeys := func(start, end []byte) {
-		n.disk.DeleteData(
+		disk.DeleteData(
 			rangedesc.Descriptor{Region: &metapb.Region{StartKey: start, EndKey: end}})
 	}
 	from := whole.StartKey

@@ -21,22 +21,24 @@ import (
 
 // raiseRebuildTime adds a later time to the turn's batch. It takes effect at once, since nothing
 // that this turn proposes leaves before the batch is on the disk.
-func (n *node) raiseRebuildTime(to uint64) {
-	if to <= n.rebuildTime {
+func (h *rebuildHistory) raiseRebuildTime(to uint64, disk *engine.Disk) {
+	if to <= h.time {
 		return
 	}
-	n.rebuildTime = to
-	n.disk.SetNumbers(engine.Key(engine.KeyRebuildTime), &to)
-	n.disk.MustSync = true
+	h.time = to
+	disk.SetNumbers(engine.Key(engine.KeyRebuildTime), &to)
+	disk.MustSync = true
 }
 
 // checkSpansRebuild judges a write that is about to be proposed.
-func (n *node) checkSpansRebuild(ctx context.Context, r *replica, request mvcc.Write) error {
+func (h *rebuildHistory) checkSpansRebuild(
+	ctx context.Context, r *replica, request mvcc.Write,
+) error {
 	if err := checkBeganAfterRebuild(r, request); err != nil {
 		return err
 	}
 	commit, commits := request.(*kvrpcpb.CommitRequest)
-	if commits && commit.StartVersion < n.rebuildTime && !kvapi.CommitsNoPrimary(ctx) {
+	if commits && commit.StartVersion < h.time && !kvapi.CommitsNoPrimary(ctx) {
 		return kvapi.ErrSpansRebuild
 	}
 	return nil

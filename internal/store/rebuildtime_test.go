@@ -110,13 +110,13 @@ func TestANodeThatJoinsAfterARebuildKnowsItsTime(t *testing.T) {
 func TestEachGuardOfARebuildsTimeIsMissedWhenRemoved(t *testing.T) {
 	const elsewhere = "TestNoPrimaryKeyCommitsAcrossARebuildElsewhere"
 	for name, m := range map[string]struct{ test, file, old, replacement string }{
-		"check": {elsewhere, "rebuildtime.go", "commit.StartVersion < n.rebuildTime",
+		"check": {elsewhere, "rebuildtime.go", "commit.StartVersion < h.time",
 			"commit == nil"},
 		"rollback": {elsewhere, "kvapi/rebuildtime.go", "if primary != nil {", "if false {"},
 		"disk": {elsewhere, "incarnate.go",
-			"d.GetNumbers(engine.Key(engine.KeyRebuildTime), &n.rebuildTime)", ""},
+			"d.GetNumbers(engine.Key(engine.KeyRebuildTime), &n.rebuilds.time)", ""},
 		"newcomer": {"TestANodeThatJoinsAfterARebuildKnowsItsTime", "incarnate.go",
-			"n.raiseRebuildTime(st.rebuildTime)", ""},
+			"n.rebuilds.raiseRebuildTime(st.rebuildTime, n.disk)", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

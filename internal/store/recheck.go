@@ -51,13 +51,13 @@ func (n *node) passesRecheck(r *replica) bool {
 }
 
 // noteRecheck takes the answer of a replica that has seen no later term.
-func (n *node) noteRecheck(r *replica, m wire.Message) {
+func (q *reportQueue) noteRecheck(r *replica, m wire.Message) {
 	if r.recheck == nil || r.recheck.id != m.Index || r.recheck.passed {
 		return
 	}
 	r.recheck.agree(r, m.From)
 	if r.Majority(r.recheck.counts) {
 		r.recheck.passed = true
-		n.reports.add(r)
+		q.add(r)
 	}
 }

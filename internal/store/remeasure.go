@@ -33,16 +33,16 @@ func churnOf(batch *pebble.Batch) uint64 {
 }
 
 // takeRemeasure says whether a report must take the replica's size, and notes that it will.
-func (n *node) takeRemeasure(r *replica) bool {
+func (r *replica) takeRemeasure(now tick) bool {
 	size := r.reportedStoredBytes.Load()
 	version := r.Region.RegionEpoch.Version
 	// A large range's size is Pebble's estimate, which costs little and changes by itself.
 	isCostly := size > cheapToMeasureBytes && size <= engine.MaxMeasuredBytes
 	last := r.measured
 	isCurrent := last.version == version && last.churnBytes < size/remeasureShare
-	if isCostly && isCurrent && n.now-last.at < remeasureTicks {
+	if isCostly && isCurrent && now-last.at < remeasureTicks {
 		return false
 	}
-	r.measured = measurement{at: n.now, version: version}
+	r.measured = measurement{at: now, version: version}
 	return true
 }

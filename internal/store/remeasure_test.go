@@ -25,7 +25,7 @@ func TestRangeIsMeasuredAgainOnlyIfItMayHaveChangedMuch(t *testing.T) {
 		{"growth beyond what is read", func() { r.reportedStoredBytes.Store(4 * size) }, true},
 	} {
 		c.change()
-		if got := n.takeRemeasure(r); got != c.want {
+		if got := r.takeRemeasure(n.now); got != c.want {
 			t.Errorf("after %s, measuring again is %t", c.event, got)
 		}
 	}

@@ -118,8 +118,8 @@ func TestADrainedNodeThatTookPartInARebuildDoesNotRetire(t *testing.T) {
 		return
 	}
 	for name, takePart := range map[string]func(*node){
-		"a ban":    func(n *node) { n.banned[99] = true },
-		"a muster": func(n *node) { n.storeMuster(pdext.Muster{1, 2, 3, 4}) },
+		"a ban":    func(n *node) { n.rebuilds.banned[99] = true },
+		"a muster": func(n *node) { n.rebuilds.storeMuster(pdext.Muster{1, 2, 3, 4}, n.disk) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newCluster(t, 4, 1).hosts[3]

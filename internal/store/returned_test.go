@@ -94,7 +94,7 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 	}
 	c := newFirstLevelCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
-		n.banned[1] = true
+		n.rebuilds.banned[1] = true
 		n.learnNodes(n.coordinator.Nodes())
 		n.learnNodes([]*metapb.Store{{Id: 1}})
 		if !n.gone[1] {

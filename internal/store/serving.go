@@ -102,8 +102,10 @@ func (n *node) isServed(r *replica, now time.Duration) bool {
 // serving is the evidence for the next heartbeat.
 func (n *node) serving() pdext.Serving {
 	now := n.Machine.Now()
-	s := pdext.Serving{WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.banned))}
-	s.Muster = slices.Clone(n.muster)
+	s := pdext.Serving{
+		WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.rebuilds.banned)),
+	}
+	s.Muster = slices.Clone(n.rebuilds.muster)
 	s.Witnesses = n.commonWitnesses()
 	for _, r := range n.askRestless(now) {
 		if !r.role.takesPart {

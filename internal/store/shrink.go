@@ -123,7 +123,7 @@ func (n *node) handOverIfLeaving(r *replica) {
 		}
 		m.Type = new(raftpb.MsgApp)
 		m.Index = &reached
-		m.LogTerm = new(n.entryAt(r, reached).term)
+		m.LogTerm = new(r.entryAt(reached, n.disk).term)
 		m.Entries = entries
 	}
 	n.sendRaft(r, m)

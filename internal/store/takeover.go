@@ -63,11 +63,11 @@ func (n *node) takeDigest() *rangemap.Digest {
 		described.Bytes += int64(r.reportedStoredBytes.Load())
 		digest.Add(&described)
 		r.reportedTo = n.fence
-		if n.hasOwnDownTime(r) {
+		if r.hasOwnDownTime() {
 			n.reports.add(r)
 		}
 	}
-	for _, id := range n.meter.busiest(busiestReported) {
+	for _, id := range n.meter.Busiest(busiestReported) {
 		if r := n.replicas[id]; r != nil {
 			n.reports.add(r)
 		}
@@ -77,7 +77,7 @@ func (n *node) takeDigest() *rangemap.Digest {
 
 // hasOwnDownTime says whether one of r's replicas is down although its node is alive. Such a range
 // needs a report of its own, because a digest gives only one down time for each node.
-func (n *node) hasOwnDownTime(r *replica) bool {
+func (r *replica) hasOwnDownTime() bool {
 	return r.group != nil && slices.ContainsFunc(r.Region.Peers, func(p *metapb.Peer) bool {
 		return r.group.followers[p.Id].isDown()
 	})

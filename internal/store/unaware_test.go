@@ -41,7 +41,7 @@ func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
 				n.wake(r)
 				n.advance(r)
 				term = r.Term
-				before = n.entryAt(r, r.Last)
+				before = r.entryAt(r.Last, n.disk)
 				n.proposeChange(r, rangedesc.Change{
 					Kind: rangedesc.Promote, Epoch: r.Region.RegionEpoch,
 					Peer: r.PeerOn(incoming), Replaces: r.PeerOn(3),
@@ -97,7 +97,7 @@ func TestALearnerThatAwaitsAChangePacesItsRefusals(t *testing.T) {
 	learner.inspect(func(n *node) {
 		r := n.replicaAt(key)
 		term = r.Term
-		last = n.entryAt(r, r.Last)
+		last = r.entryAt(r.Last, n.disk)
 		promotion = &raftpb.Entry{
 			Type: raftpb.EntryConfChangeV2.Enum(), Index: new(last.index + 1), Term: &term,
 		}

@@ -34,34 +34,34 @@ type refusedCopy struct {
 }
 
 // noteRefusal remembers a range whose copy was refused because another replica has its keys.
-func (n *node) noteRefusal(region *metapb.Region) {
-	_, isKnown := n.copies.refused[region.Id]
-	hasRoom := len(n.copies.refused) < maxOrphanRoutes
+func (b *copyBudget) noteRefusal(region *metapb.Region, now tick) {
+	_, isKnown := b.refused[region.Id]
+	hasRoom := len(b.refused) < maxOrphanRoutes
 	if (isKnown || hasRoom) && region.Size() <= maxRouteBytes {
-		n.copies.refused[region.Id] = refusedCopy{region, n.now}
+		b.refused[region.Id] = refusedCopy{region, now}
 	}
 }
 
-func (n *node) forgetOldRefusals() {
-	maps.DeleteFunc(n.copies.refused, func(_ uint64, refused refusedCopy) bool {
-		return n.isOld(refused)
+func (b *copyBudget) forgetOldRefusals(now tick) {
+	maps.DeleteFunc(b.refused, func(_ uint64, refused refusedCopy) bool {
+		return refused.isOld(now)
 	})
 }
 
-func (n *node) isOld(refused refusedCopy) bool { return n.now-refused.at > refusalTicks }
+func (refused refusedCopy) isOld(now tick) bool { return now-refused.at > refusalTicks }
 
 // offeredInPlaceOf returns the refused ranges that succeed r, by their first keys, if r has been
 // disowned.
-func (n *node) offeredInPlaceOf(r *replica) (offered []*metapb.Region) {
+func (b *copyBudget) offeredInPlaceOf(r *replica, now tick) (offered []*metapb.Region) {
 	if !r.isDisowned {
 		return nil
 	}
 	start, end := widestSpan(r.Descriptor)
-	for _, refused := range n.copies.refused {
+	for _, refused := range b.refused {
 		region := refused.region
 		sharesKeys := rangemap.BeforeEnd(start, region.EndKey) &&
 			rangemap.BeforeEnd(region.StartKey, end)
-		if sharesKeys && !n.isOld(refused) && succeeds(region, r.Descriptor) {
+		if sharesKeys && !refused.isOld(now) && succeeds(region, r.Descriptor) {
 			offered = append(offered, region)
 		}
 	}
@@ -75,7 +75,7 @@ func (n *node) offeredInPlaceOf(r *replica) (offered []*metapb.Region) {
 // one that only missed the split which made it, and which could still be sent a copy to vote with.
 // A learner does not count, since it may be waiting for its copy with a tombstone of an earlier
 // one.
-func (n *node) noteDeparture(r *replica, from *metapb.Peer, m wire.Message) {
+func (r *replica) noteDeparture(from *metapb.Peer, m wire.Message, now tick) {
 	peer := r.Peer(from.Id)
 	isVoter := peer != nil && peer.StoreId == from.StoreId && rangedesc.Votes(peer)
 	hadRange := len(m.Body) > 0 || len(m.Peers) > 0 || m.Index != 0
@@ -85,7 +85,7 @@ func (n *node) noteDeparture(r *replica, from *metapb.Peer, m wire.Message) {
 	if r.departedAt == nil {
 		r.departedAt = map[uint64]tick{}
 	}
-	r.departedAt[peer.Id] = n.now
+	r.departedAt[peer.Id] = now
 }
 
 // hasDeparted says whether a voter has disclaimed the range since r last had a leader.

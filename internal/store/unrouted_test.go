@@ -101,9 +101,9 @@ func TestRefusedCopiesSucceedOnlyADisownedReplicaAndOnlyForAllItsKeys(t *testing
 			right := &metapb.Region{Id: 1002, StartKey: middle}
 			right.RegionEpoch = &metapb.RegionEpoch{Version: version + 1}
 			n.copies.refused[left.Id] = refusedCopy{left, n.now - test.age}
-			n.noteRefusal(right)
+			n.copies.noteRefusal(right, n.now)
 			r.isDisowned = test.isDisowned
-			o = orphan{r, r.Descriptor, n.offeredInPlaceOf(r)}
+			o = orphan{r, r.Descriptor, n.copies.offeredInPlaceOf(r, n.now)}
 			r.isDisowned = false
 			clear(n.copies.refused)
 			s = &session{Leader: n.coordinator.Leader(), process: n.process}
@@ -127,7 +127,7 @@ func TestPendingSplitIsSettledByARefusedCopy(t *testing.T) {
 	c.forgetRoutes()
 	c.await("the split is applied", func() (isApplied bool) {
 		c.hostOf(3).inspect(func(n *node) {
-			n.noteRefusal(l.piece.Region)
+			n.copies.noteRefusal(l.piece.Region, n.now)
 			l.r.isDisowned = true
 			n.mayDrop(l.r)
 			l.r.isDisowned = false

@@ -53,13 +53,13 @@ func (w *write) run(ctx context.Context, p *process) (mvcc.Result, error) {
 	if err := w.release(ctx, p.bans, result); err != nil {
 		return mvcc.Result{}, err
 	}
-	p.meter.add(w.route.RegionId, mvcc.Load{}, result.written.Load, p.Machine.Now()-began)
+	p.meter.Add(w.route.RegionId, mvcc.Load{}, result.written.Load, p.Machine.Now()-began)
 	return result.written, nil
 }
 
 // admit refuses a transaction that spans a rebuild, and begins the ban check.
 func (w *write) admit(ctx context.Context, n *node, r *replica) error {
-	if err := n.checkSpansRebuild(ctx, r, w.request); err != nil {
+	if err := n.rebuilds.checkSpansRebuild(ctx, r, w.request); err != nil {
 		return err
 	}
 	w.check = n.beginBanCheck(ctx, r, true)
