@@ -14,6 +14,9 @@
 # `load` runs gateways, which pass their timestamps to LOAD-MACHINES so that order can be checked.
 # `gateways` does the same, and also starts a relay beside them.
 #
+# ZONE and RACK say where the machine stands. To spread replicas over three zones, give 3 as RACKS,
+# and each zone the indexes with one remainder. RANGE_BYTES and COPY_BYTES_PER_S go to storage nodes.
+#
 # With MERIDIAN_CERTS set to this machine's certificate directory, everything uses mutual TLS.
 # Without it, anyone on the network can change the cluster.
 set -euo pipefail
@@ -48,7 +51,7 @@ start_server() {
 
 member() {
 	(($# == 1)) || usage
-	start_server member "$meridian" serve --name "$self" --data "$1/member" \
+	start_server member "$meridian" serve --name "$self" --data "$1/member" ${ZONE:+--zone "$ZONE"} \
 		--listen "0.0.0.0:$member_port" --peers "$(each "$members" "&=&:$member_port")"
 }
 
@@ -56,7 +59,7 @@ member() {
 init() { "$meridian" init; }
 
 relay() {
-	start_server relay "$meridian" relay \
+	start_server relay "$meridian" relay ${ZONE:+--zone "$ZONE"} \
 		--listen "0.0.0.0:$relay_port" --advertise "$self:$relay_port"
 }
 
@@ -66,14 +69,16 @@ stores() {
 	for index in "${@:3}"; do
 		port=$((first_store_port + index))
 		start_server "store$index" "$meridian-store" --data "$dir/store$index" \
-			--listen "0.0.0.0:$port" --advertise "$self:$port" --labels "host=$self" \
+			--listen "0.0.0.0:$port" --advertise "$self:$port" \
+			--labels "host=$self${ZONE:+,zone=$ZONE}${RACK:+,rack=$RACK}" \
+			--range-bytes "${RANGE_BYTES:-96000000}" \
 			--layout "$index/$layout" --copy-bytes-per-s "${COPY_BYTES_PER_S:-100000000}"
 	done
 }
 
 load() {
 	(($# >= 5)) || usage
-	start gateways "$meridian-lab" bench timestamps \
+	start gateways "$meridian-lab" bench timestamps ${ZONE:+--zone "$ZONE"} \
 		--gateways "$2" --rate "$3" --start-at "$4" --duration "$5" --save "$self.ticks" \
 		--pass-on "0.0.0.0:$pass_port" --pass-to "$(each "$1" "&:$pass_port")" "${@:6}"
 }
