@@ -33,3 +33,16 @@ All were weighed on paper, and only the last was built.
 - **An endless wait must not stop the rest.** Drains, full disks, heat and leader balance all skipped a range with a replica away. They now take one that
   only waits for a zone, and a move drops the replica that it was meant to, and not the silent one.
 - **A zone's maintenance** was checked under the lock that lookups need, through all its replicas. It is now checked one node at a time.
+
+## The return's copies
+
+I first took the return to be throttled already, since moves back are the planner's. But if nothing was repaired, the return is all copies to lagging voters, which
+leaders send unasked. Only each node's own limit bound them: 167 recipients at 100 MB/s are 17 GB/s, against a budget of 4.
+
+| option | verdict |
+|---|---|
+| A grant for each such copy | On paper. It is exact, but a voter could not catch up while the coordinator was away. |
+| A limit at the recipient | On paper. The sender sizes its frames by its own rate, so the link would time out. |
+| One rate for each sender, in the heartbeat's answer | Built. It is a share of the racks' and the cluster's budgets, times the throttle. It follows the heartbeats, so it can overshoot for a second, and it holds for receiving racks only on average. |
+
+A voter that catches up from the log is still not paced.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/guidance"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/seats"
 )
@@ -35,6 +36,8 @@ type Heartbeat struct {
 	Unreachable []uint64
 	Letters     []seats.Letter
 	Leftovers   Leftovers
+	// LeadersDigest is that of the last HeartbeatReply.Leaders that the node got, or 0.
+	LeadersDigest uint64
 }
 
 // Encode makes the request, and leaves h.Stats as it is.
@@ -55,6 +58,7 @@ func (h Heartbeat) Encode(header *pdpb.RequestHeader) *pdpb.StoreHeartbeatReques
 	addUnreachable(r, h.Unreachable)
 	r.XXX_unrecognized = appendLetters(r.XXX_unrecognized, h.Letters)
 	r.XXX_unrecognized = appendLeftovers(r.XXX_unrecognized, h.Leftovers)
+	r.XXX_unrecognized = append(r.XXX_unrecognized, field(leadersDigestField, h.LeadersDigest)...)
 	return r
 }
 
@@ -73,6 +77,7 @@ func DecodeHeartbeat(r *pdpb.StoreHeartbeatRequest) Heartbeat {
 		Leftovers:      leftoversIn(r.XXX_unrecognized),
 	}
 	h.Serving, h.ServingDigest = servingOf(r.Stats)
+	read(r.XXX_unrecognized, leadersDigestField, &h.LeadersDigest)
 	return h
 }
 
@@ -119,6 +124,10 @@ type HeartbeatReply struct {
 	// Letters are from other nodes.
 	Letters []seats.Letter
 	Seating Seating
+	// Leaders is nil if the node has it already.
+	Leaders guidance.Encoded
+	// CatchUpBytesPerS limits all the node's copies to lagging voters together, unless it is 0.
+	CatchUpBytesPerS uint64
 }
 
 // Encode returns the answer's unknown fields.
@@ -128,10 +137,22 @@ func (r HeartbeatReply) Encode() []byte {
 	if r.RefusesClientGo {
 		unknown = append(unknown, field(refusesClientGoField, 1)...)
 	}
+	if r.Leaders != nil {
+		unknown = protowire.AppendTag(unknown, leadersField, protowire.BytesType)
+		unknown = protowire.AppendBytes(unknown, r.Leaders)
+	}
+	if r.CatchUpBytesPerS != 0 {
+		unknown = append(unknown, field(catchUpRateField, r.CatchUpBytesPerS)...)
+	}
 	return appendSeating(appendLetters(unknown, r.Letters), r.Seating)
 }
 
-const refusesClientGoField protowire.Number = 7601
+const (
+	refusesClientGoField protowire.Number = 7601
+	leadersDigestField   protowire.Number = 7980
+	leadersField         protowire.Number = 7981
+	catchUpRateField     protowire.Number = 7982
+)
 
 // DecodeHeartbeatReply reads an answer, which may be nil. PD's has nothing but format level 1.
 func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
@@ -139,14 +160,18 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 	if answer != nil {
 		unknown = answer.XXX_unrecognized
 	}
-	var refusesClientGo uint64
+	leaders, _ := find(unknown, leadersField)
+	var refusesClientGo, catchUpBytesPerS uint64
+	read(unknown, catchUpRateField, &catchUpBytesPerS)
 	read(unknown, refusesClientGoField, &refusesClientGo)
 	return HeartbeatReply{
-		Holding:         HoldingIn(unknown),
-		FormatLevel:     formatLevelIn(unknown),
-		CommonWitnesses: CommonWitnessesIn(unknown),
-		RefusesClientGo: refusesClientGo != 0,
-		Letters:         lettersIn(unknown),
-		Seating:         seatingIn(unknown),
+		Holding:          HoldingIn(unknown),
+		FormatLevel:      formatLevelIn(unknown),
+		CommonWitnesses:  CommonWitnessesIn(unknown),
+		RefusesClientGo:  refusesClientGo != 0,
+		Letters:          lettersIn(unknown),
+		Seating:          seatingIn(unknown),
+		Leaders:          leaders,
+		CatchUpBytesPerS: catchUpBytesPerS,
 	}
 }

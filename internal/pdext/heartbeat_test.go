@@ -30,14 +30,17 @@ var (
 		Unreachable:    []uint64{2},
 		Letters:        someLetters,
 		Leftovers:      Leftovers{Range: 9},
+		LeadersDigest:  10,
 	}
 	wholeReply = HeartbeatReply{
-		Holding:         Holding{Stamp: someStamp, ShutOut: true},
-		FormatLevel:     2,
-		CommonWitnesses: []uint64{3},
-		RefusesClientGo: true,
-		Letters:         someLetters,
-		Seating:         someSeating,
+		Holding:          Holding{Stamp: someStamp, ShutOut: true},
+		FormatLevel:      2,
+		CommonWitnesses:  []uint64{3},
+		RefusesClientGo:  true,
+		Letters:          someLetters,
+		Seating:          someSeating,
+		Leaders:          []byte("{}"),
+		CatchUpBytesPerS: 7,
 	}
 	wholeRegistration = Registration{
 		Store: &metapb.Store{Id: 1}, Claim: Claim{End: 4, Stamp: someStamp}, MaxFormatLevel: 2,

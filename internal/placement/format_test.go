@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -138,5 +139,26 @@ func TestFinalizingNamesAReplicaThatMayBeLeftOverFromTheFirstRelease(t *testing.
 		if err := finalizeAfter(harmless); err != nil {
 			t.Errorf("after %+v: %v", harmless, err)
 		}
+	}
+}
+
+func TestAPolicyForZonesWaitsForFinalizing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	change := func() error {
+		return g.members[0].leader().ChangePolicy(g.ctx, func(p *planner.Policy) error {
+			p.Settings.ZoneWait = time.Hour
+			return nil
+		})
+	}
+	if err := change(); err == nil || !strings.Contains(err.Error(), "upgrade finalize") {
+		t.Errorf("before finalizing, the change gives %v", err)
+	}
+	g.unfinalized.Store(false)
+	if err := change(); err != nil {
+		t.Error(err)
 	}
 }

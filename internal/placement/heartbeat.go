@@ -39,10 +39,24 @@ func (l *Leader) Heartbeat(
 		err = l.takeServing(id, h.Serving, h.ServingDigest)
 	}
 	if err == nil {
+		l.addGuidance(&reply, h)
 		reply.Letters = l.seats.exchange(id, h.Unreachable, h.Letters)
 		reply.Seating, err = l.Seating(id, h.Consent)
 	}
 	return reply, state, err
+}
+
+// addGuidance leaves out the leaders for TiKV and release 0.1.1, which send no digest.
+func (l *Leader) addGuidance(reply *pdext.HeartbeatReply, h pdext.Heartbeat) {
+	l.ranges.besideLookups(func(*rangemap.Map) {
+		if l.ctx.Err() != nil {
+			return
+		}
+		reply.CatchUpBytesPerS = uint64(l.planner.CatchUpBytesPerS(h.From()))
+		if h.MaxFormatLevel > 1 {
+			reply.Leaders = l.planner.LeaderGuidance(h.LeadersDigest)
+		}
+	})
 }
 
 // Welcome is the answer to a process that Register has just given a grant.

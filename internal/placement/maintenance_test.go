@@ -45,3 +45,16 @@ func TestMaintenanceWaitsForAHeartbeatWhileRoutesAreMissing(t *testing.T) {
 		t.Errorf("maintenance of both gives %v", err)
 	}
 }
+
+// These nodes have too many replicas to be checked under one hold of the lock.
+func TestMaintenanceOfManyReplicasIsCheckedToo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.members[0].tell(many(11_000, 2)...)
+	err := g.members[0].leader().Maintain(g.ctx, time.Minute, 1, 2)
+	if !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("maintenance of both gives %v", err)
+	}
+}

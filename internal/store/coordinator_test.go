@@ -28,6 +28,9 @@ const testCluster = 7
 // fakeCoordinator is a coordinator with no planner and no judgement: it sends whatever commands a
 // test gives it.
 type fakeCoordinator struct {
+	// advice has the fields of package guidance for every heartbeat's answer.
+	advice pdext.HeartbeatReply
+
 	// cutOff has the IDs of the nodes whose heartbeats do not arrive.
 	cutOff sync.Map
 	// unanswered has the IDs of the nodes about which GetStore gives no answer.
@@ -339,6 +342,8 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	reply.Letters = p.seating.table.Exchange(id, h.Letters)
 	p.reviewSeats(id, h.Consent)
 	reply.Seating = p.seatingOf(id)
+	reply.Leaders = p.advice.Leaders
+	reply.CatchUpBytesPerS = p.advice.CatchUpBytesPerS
 	if p.fence != (leadership.Fence{}) {
 		answer.XXX_unrecognized = reply.Encode()
 	}

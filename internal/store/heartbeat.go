@@ -90,6 +90,7 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 		h.Serving = new(n.serving())
 		h.Unreachable = n.nominees.Unreachable()
 		h.Leftovers = n.leftovers()
+		h.LeadersDigest = n.leaderAdvice.digest
 	})
 	if err != nil {
 		return nil, err
@@ -190,7 +191,12 @@ func (s *session) takeReply(
 	p.bans.RenewLease(sent.at, sent.atMillis)
 	s.lists = sent.lists
 	p.notaries.AfterHeartbeat(sent.after, generation)
-	if err := p.post(ctx, func(n *node) { n.offerSeating(reply.Seating) }); err != nil {
+	err := p.post(ctx, func(n *node) {
+		n.offerSeating(reply.Seating)
+		n.leaderAdvice.take(reply.Leaders)
+		n.copies.catchUps.setRate(reply.CatchUpBytesPerS, n.CopyBytesPerS)
+	})
+	if err != nil {
 		return err
 	}
 	if len(reply.Letters) > 0 {

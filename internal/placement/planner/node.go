@@ -36,6 +36,8 @@ type node struct {
 	throttle  throttle
 	copySpeed copySpeed
 	dominance dominance
+	// catchUpBytesPerS is for Planner.CatchUpBytesPerS.
+	catchUpBytesPerS int64
 	// mayHideOut and mayHideIn are for a node that lists no copies. They are set until it has first
 	// counted none in that direction.
 	mayHideOut, mayHideIn bool

@@ -76,6 +76,8 @@ type Planner struct {
 	budgets  budgets
 	throttle clusterThrottle
 	meter    copyMeter
+	// isCatchingUp says that some node sends a copy which has no reservation. See guide.go.
+	isCatchingUp bool
 	// copying has the moves that hold a reservation. One that has released it stays until the next
 	// call of retuneCopies.
 	copying map[rangemap.RangeID]*move
@@ -89,8 +91,9 @@ type Planner struct {
 	small    smallRanges
 	hotSpans hotSpans
 
-	history  moveHistory
-	takeover takeover
+	leaderAdvice leaderAdvice
+	history      moveHistory
+	takeover     takeover
 
 	// steps collects what the current round will return.
 	steps []Step
@@ -156,6 +159,7 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
 		p.surveyThrottles()
 		p.surveyShares()
+		p.surveyCatchUps()
 		for _, n := range p.nodes.all {
 			n.pacedTransfers = 0
 		}

@@ -78,6 +78,7 @@ func (r *rule) penalty(nodes []*node) (penalty int) {
 // surveyRules works out each rule's leastPenalty. If new or returning nodes allow a better spread
 // than before, it has every range reviewed.
 func (p *Planner) surveyRules() {
+	p.leaderAdvice = leaderAdvice{}
 	for _, r := range p.rules {
 		was := r.leastPenalty
 		r.leastPenalty = r.penalty(r.idealPlacement(p.eligibleNodes(r, nil)))

@@ -259,7 +259,8 @@ func (p *Planner) surveyThrottles() {
 	mean := p.meanLatencyNanos()
 	// A new leader has yet to hear the nodes, which is not the same as their having no clients.
 	if mean > 0 || p.now-p.ranges.TermStart() > takeoverPeriod {
-		copying := p.budgets.cluster.copies > 0 || p.budgets.cluster.assumed != Budget{}
+		copying := p.budgets.cluster.copies > 0 || p.budgets.cluster.assumed != Budget{} ||
+			p.isCatchingUp
 		p.throttle.observe(mean, copying, clusterTolerance, floor)
 		p.throttle.updateRamp(mean, copying, floor)
 	}

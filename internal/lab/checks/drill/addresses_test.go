@@ -108,6 +108,13 @@ func TestStatusNamesANodeThatNobodyCanCall(t *testing.T) {
 	added.SetFlag("--advertise", mistyped)
 	labtest.Must(t, added.Start())
 	awaitWordsInStatus(t, c, "("+mistyped+"), but gets no answer at that address")
+	labtest.Await(t, func() error {
+		listed, err := labtest.Run(t, "node", "list", "--addr", c.AddrFlag())
+		if !strings.Contains(listed, "no-answer") {
+			return fmt.Errorf("the planner has not been told (%v):\n%s", err, listed)
+		}
+		return nil
+	})
 
 	labtest.Must(t, added.Stop())
 	added.SetFlag("--advertise", "")
