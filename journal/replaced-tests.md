@@ -1002,4 +1002,5 @@ For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s
 - `TestHardStorms` sits out three waits of four without counting them, so that a seed has as many faults as before. It also draws a new fault at the moment when a generation begins.
   Of its 500 seeds, a recovery began in 226 before and 224 after, was overtaken in 116 and 140, and met a fault after its promise in 139 and 152.
 - `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` put time ahead by an only member's clock, which is [no longer believed](bugs/lone-voter-clock.md). It now sets the storage node's clock too.
+- `TestARollbackJustAfterARecoveryRepeatsNoTimestamp` needs timestamps 10 s ahead, as they still are after a recovery by the roll. It now begins its generation without the wait.
 - `TestASecondRecoveryStartsAboveTheFirst` replayed one seed, which now draws other faults. Its successor of the same name scripts that scene, with clocks up to 9 s slow.

@@ -127,8 +127,9 @@ func (s Survey) checkSwitchedOff(
 	if len(doubts) > 0 {
 		return false, &MayStillRunError{slices.Concat(s.SwitchedOff, names), doubts}
 	}
-	// In a group of one or two, the survivors may be copies of members that still run.
-	mayBeCopies := !s.isRestore && len(members) < 3
+	// The survivors may be copies of members that still run. Those are a majority in a group of one
+	// or two, and in any that has few voters, as after a recovery. No log here need show that.
+	mayBeCopies := !s.isRestore && (c.IsConclusive || len(members) < 3)
 	return len(unnamed) > 0 || mayBeCopies, nil
 }
 

@@ -89,6 +89,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			loneClockGo, "n.clock.Doubt(n.Now, walls[0])", "0"},
 		{"a recovery does not wait", inSim, "TestRecoverBesideAMajority", `P\d`,
 			surveyGo, "if !c.hasRoll() {\n\t\treturn 0", "if true {\nreturn 0"},
+		{"whoever answers has stopped", inSim, "TestARecoveryOutwaitsAnOnly", `P\d`,
+			switchedOffGo, "c.IsConclusive || len(members) < 3", "len(members) < 3"},
 		{"silent members are taken for dead", inSim, "TestRecoverRefusesWhile", "does not ask",
 			switchedOffGo, "len(unnamed) > 0 && !stopsByItself", "!stopsByItself && false"},
 		{"the horizon never runs out", inSim, "TestRecoverBesideAMajority", `P\d`,

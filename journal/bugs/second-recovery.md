@@ -25,3 +25,8 @@ unattended and needs no clock. It still begins 10 s ahead, so just after one the
 `spec/recovery-time.pml`, whose control `old-margin-ahead` is this bug. The simulator used to skip a plan's wait when there was no roll: see [replaced tests](../replaced-tests.md#the-wait-of-a-recovery).
 
 The same search found a timestamp an hour ahead. That was the rest of [lone-voter-clock](lone-voter-clock.md).
+
+**A third seed,** 9200331 of `TestRollStormsWithACopy`, failed after these fixes, through an older hole. A recovery that every member had answered took the old group for stopped, and
+waited only until the wall clocks reached the horizon, with no slack. But one answer came from a copy of the only voter, whose first machine served on for some milliseconds more.
+A `recover` by the roll now always waits as if the old group ran, which takes up to 5 s more, or up to 36 s in all if the keepers have restarted.
+`TestARecoveryOutwaitsAnOnlyVoterWhoseCopyHasAnswered` and its mutant show it. Without a roll nothing can stop that machine, which P1 now says.

@@ -191,3 +191,27 @@ func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
 		s.mustServe(4 * time.Second)
 	})
 }
+
+// Every member answers the second recovery. But a's answer comes from a copy of its disk, while a
+// itself is cut off, and serves on as the only voter.
+func TestARecoveryOutwaitsAnOnlyVoterWhoseCopyHasAnswered(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		a, b := s.leaveOnlyVoter()
+		twin := a.Clone()
+		twin.Reboot()
+		twin.TakeAddress()
+		for _, m := range s.Members {
+			s.Cut(a, m)
+			s.Cut(m, a)
+			m.Start()
+		}
+		for _, k := range s.keepers {
+			k.cutFrom[a] = true
+		}
+		s.Run(2 * time.Second)
+		if err := s.outcomeOf(recoveryRun{asked: b, namesNobody: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.Run(5 * time.Second)
+	})
+}

@@ -204,8 +204,9 @@ func TestAnOldListOfVotersDoesNotBlockARecovery(t *testing.T) {
 		c.Kill()
 		s.rollBack(b, old)
 		s.mustNotServe()
-		s.runRecover(a)
-		s.mustServe(2 * time.Second)
+		recoveryRun{asked: a}.begin()
+		s.runBesidesWaits(time.Second)
+		s.mustServe(time.Second)
 	})
 }
 

@@ -97,12 +97,15 @@ func TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence(t *testing
 	}
 }
 
-// Timestamps are 10 s ahead after a recovery, so the time alone is no floor for them.
+// Timestamps are 10 s ahead after a recovery by the roll, so the time alone is no floor for them.
 func TestARollbackJustAfterARecoveryRepeatsNoTimestamp(t *testing.T) {
 	for _, led := range []bool{false, true} {
 		play(t, 3, func(s scene) {
 			a, b, c := s.three()
-			s.recoverAlone(a)
+			b.PutBackDisk(leadership.Log{})
+			c.PutBackDisk(leadership.Log{})
+			s.Run(time.Second)
+			s.recoverAt(a)
 			b.Start()
 			c.Start()
 			s.mustAllVoteIn(a.Status().Generation)
