@@ -24,6 +24,7 @@ var (
 		"internal/tso/oracle", "client/batch", "internal/consensus/leadership",
 		"internal/placement/rangemap", "internal/placement/planner",
 		"internal/placement/label", "internal/placement/guidance",
+		"client/routefeed", "internal/placement/routepager",
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",
 		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",

@@ -24,6 +24,8 @@ type routeLog struct {
 	tombstones map[Stamp]*tombstone
 	// live is how many entries were left after the last compaction.
 	live int
+	// forgotten counts the calls of Map.Forget.
+	forgotten int
 }
 
 type routeEntry struct {

@@ -98,4 +98,8 @@ func (m *Map) Forget(start, end []byte) {
 	}
 	m.evicted = evictions{}
 	clear(m.routes.tombstones)
+	m.routes.forgotten++
 }
+
+// Forgotten counts the calls of Forget, which the list of changes does not show.
+func (m *Map) Forgotten() int { return m.routes.forgotten }

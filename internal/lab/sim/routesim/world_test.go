@@ -58,6 +58,8 @@ type world struct {
 	// reached counts the rare states.
 	reached map[string]int
 	failure error
+	// whileLying, if it is set, is called now and then while a false route spreads.
+	whileLying func()
 }
 
 func newWorld(seed uint64, reached map[string]int) *world {
@@ -312,6 +314,9 @@ func (w *world) lieAndPurge() {
 	for range w.random.IntN(2) * 40 {
 		w.pull(pick(w, w.members), w.leader)
 		w.save(pick(w, w.members))
+		if w.whileLying != nil {
+			w.whileLying()
+		}
 	}
 	// A purge is an order to go back, so later answers are not compared with earlier ones.
 	w.lookups = nil
