@@ -115,7 +115,7 @@ func FuzzAnswerToALookup(f *testing.F) {
 		r := new(slowLeader).router()
 		routes := make([]*Route, 1)
 		_ = r.rememberAnswer(answer, [][]byte{key}, routes)
-		if r.fromCache(key) != routes[0] || (routes[0] == nil && r.routes.Len() > 0) {
+		if r.fromCache(key) != routes[0] || (routes[0] == nil && r.routes.entries.Len() > 0) {
 			t.Fatalf("%+v is not the route to %q", routes[0], key)
 		}
 	})

@@ -17,7 +17,7 @@ func TestCacheKeepsTheNewestRoutesAndNeverOverlaps(t *testing.T) {
 	expect := func(want string) {
 		t.Helper()
 		var got string
-		for _, route := range r.routes.Items() {
+		for _, route := range r.routes.entries.Items() {
 			got += fmt.Sprintf("[%s,%s)", route.Start, route.End)
 		}
 		if got != want {
@@ -36,7 +36,7 @@ func TestCacheKeepsTheNewestRoutesAndNeverOverlaps(t *testing.T) {
 	r.Forget(current)
 	remember("f", "", 3)
 	expect("[,c)[f,)")
-	if r.cached([]byte("c")) != nil || r.cached([]byte("z")) == nil {
+	if r.fromCache([]byte("c")) != nil || r.fromCache([]byte("z")) == nil {
 		t.Fatal("found a route in a gap, or none in the last range")
 	}
 }
@@ -50,7 +50,7 @@ func FuzzParseRoute(f *testing.F) {
 		defer r.Close()
 		if route, err := parseRoute(body, key); err == nil {
 			r.remember(route)
-			if r.cached(key) != route {
+			if r.fromCache(key) != route {
 				t.Fatalf("%+v is not the route to %q", route, key)
 			}
 		}

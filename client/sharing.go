@@ -38,6 +38,10 @@ func (c *Client) NewRouter() *Router {
 	r.http.Transport = sessions
 	r.batches.sessionWith = sessions.forLookups
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
+	r.routes = newRouteCache(c.routes.maxBytes)
+	if c.routes.spans != nil {
+		c.startFeed(life, r)
+	}
 	context.AfterFunc(life, func() {
 		r.http.CloseIdleConnections()
 		c.mu.Lock()

@@ -127,6 +127,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
 | [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
 | [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
+| [route-feed](route-feed.md) | How gateways get all routes in advance, from servers that need not be believed. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |
 | [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |

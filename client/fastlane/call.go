@@ -12,7 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -238,21 +240,27 @@ func parseResult(result []byte) (*http.Response, error) {
 	return nil, malformed
 }
 
-// WriteResult sends the result of AppendResult, and may block until the connection's deadline. It
+// WriteResult sends an answer, given in pieces, and may block until the connection's deadline. It
 // passes by the session's queue, whose limit a long answer would break. A connection takes each
 // Write whole, so frames do not mix.
-func (s *Session) WriteResult(serial uint64, result []byte) {
-	var frame []byte
-	for len(result) > 0 {
-		part := result[:min(len(result), maxResultPart)]
-		result = result[len(part):]
+func (s *Session) WriteResult(serial uint64, pieces ...[]byte) {
+	left := 0
+	for _, piece := range pieces {
+		left += len(piece)
+	}
+	result := net.Buffers(slices.Clone(pieces))
+	frame := make([]byte, 0, 3+headerSize+min(left, maxResultPart))
+	for left > 0 {
+		size := min(left, maxResultPart)
+		left -= size
 		frame = s.appendFrame(frame[:0], Frame{Kind: Result, Serial: serial})
-		if len(result) == 0 {
+		if left == 0 {
 			frame = append(frame, resultIsLast)
 		} else {
 			frame = append(frame, resultHasMore)
 		}
-		frame = append(frame, part...)
+		frame = frame[:len(frame)+size]
+		_, _ = result.Read(frame[len(frame)-size:]) // That many are left.
 		le.PutUint16(frame, uint16(len(frame)-2))
 		if _, err := s.conn.Write(frame); err != nil {
 			s.conn.Close() // Part of a frame may have gone, so nothing may follow it.

@@ -18,15 +18,22 @@ const (
 	Heartbeats Class = iota
 	Reports
 	Lookups
+	// RouteChanges are the route feed's polls and its making, and RoutePages its fetches.
+	RouteChanges
+	RoutePages
 	Dashboard
 	classCount
 )
 
 // weights says how classes that all have work waiting share the budget.
-var weights = [classCount]int{Heartbeats: 64, Reports: 8, Lookups: 4, Dashboard: 1}
+var weights = [classCount]int{
+	Heartbeats: 64, Reports: 8, Lookups: 4, RouteChanges: 4, RoutePages: 1, Dashboard: 1,
+}
 
 func (c Class) String() string {
-	return [...]string{"heartbeats", "reports", "lookups", "dashboard"}[c]
+	return [...]string{
+		"heartbeats", "reports", "lookups", "route_changes", "route_pages", "dashboard",
+	}[c]
 }
 
 const (

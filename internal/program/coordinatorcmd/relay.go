@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/feedserver"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/program"
 	"github.com/ledgerline/meridian/internal/revocation"
@@ -117,6 +118,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	go relay.Run(ctx)
 	d.TakeCalls(mux)
+	startFeed(ctx, feedserver.Config{Dialer: dialer, Gate: gate}, group, d)
 	go d.Serve(p.LightMagic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
 	go relay.Server().Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))

@@ -51,6 +51,8 @@ type session struct {
 	calls *calls
 	// lookups is nil unless the caller may send any.
 	lookups *lookups
+	// feed is nil unless the caller may use the route feed.
+	feed *feedRequests
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
 	// it is empty.
 	frontend string
@@ -252,6 +254,11 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.lookups = &lookups{lookupService: fe.lookups, session: lane, owner: owner}
 			defer s.lookups.cancel(func(uint64) bool { return true })
 		}
+		if s.calls != nil && fe.serveFeed != nil {
+			s.Features |= fastlane.FeatureFeed
+			s.feed = &feedRequests{serve: fe.serveFeed, session: lane, owner: owner}
+			defer s.feed.cancel(func(uint64) bool { return true })
+		}
 		s.Welcome(cluster)
 		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded(s.Features)})
 		err = fe.readSession(s, conn)
@@ -283,6 +290,14 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			paidUntil += lookupCost
 			s.lookups.take(f)
 			continue
+		}
+		if f.Kind == fastlane.Feed && s.feed != nil {
+			paidUntil += callCost
+			s.feed.take(f)
+			continue
+		}
+		if f.Kind == fastlane.Cancel && s.feed != nil {
+			s.feed.cancel(func(serial uint64) bool { return serial == f.Serial })
 		}
 		if (f.Kind == fastlane.Call || f.Kind == fastlane.Cancel) && s.calls != nil {
 			paidUntil += callCost

@@ -86,13 +86,17 @@ func Run(ctx context.Context, config Config) (Report, error) {
 }
 
 func (b *bank) run(ctx context.Context) (err error) {
-	for _, db := range []**txn.DB{&b.client, &b.auditor} {
-		*db, err = stock.DB(ctx, b.Addrs, b.Certs)
-		if err != nil {
-			return err
-		}
-		defer (*db).Close()
+	// The tellers and the auditor get their routes in different ways, so that both are checked.
+	b.client, err = stock.DB(ctx, b.Addrs, b.Certs, txn.WithClientOptions(client.WithRouteFeed()))
+	if err != nil {
+		return err
 	}
+	defer b.client.Close()
+	b.auditor, err = stock.DB(ctx, b.Addrs, b.Certs)
+	if err != nil {
+		return err
+	}
+	defer b.auditor.Close()
 	if err := retryUntilSuccess(ctx, b.open); err != nil {
 		return fmt.Errorf("cannot open the accounts: %w", err)
 	}

@@ -80,6 +80,9 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 		if n.Role == cluster.Member {
 			running.Go(func() { r.askPlacement(ctx, frontend, n) })
 		}
+		if r.storage != nil {
+			running.Go(func() { r.watchFeed(ctx, n) })
+		}
 		if n.Role == cluster.Member && r.storage != nil && r.draws("all-disks-full") {
 			running.Go(func() { r.watchRoutes(ctx, frontend, n) })
 		}

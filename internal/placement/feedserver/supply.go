@@ -1,0 +1,188 @@
+package feedserver
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/routefeed"
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
+)
+
+const (
+	// callTimeout is above stalledAfter, for which another server may hold a poll.
+	callTimeout = 5 * time.Second
+	// maxAnswerBytes is above the largest answer of an archive.
+	maxAnswerBytes = 1 << 20
+	// The pauses after failures double between these bounds.
+	minPause = 20 * time.Millisecond
+	maxPause = 2 * time.Second
+	// leaderCheckEvery is how soon a new leader is noticed.
+	leaderCheckEvery = 50 * time.Millisecond
+	// detourTime is for how long another member is followed, before the leader is tried again.
+	detourTime = time.Minute
+)
+
+// Press makes the editions of one term.
+type Press interface {
+	// Next returns an edition, without its signature, that may be given out. It calls pace between
+	// the steps of its work. After an error the Press is of no more use.
+	Next(ctx context.Context, pace func(worked time.Duration)) (routefeed.Edition, error)
+}
+
+// supply makes editions while this process leads, and otherwise copies them, until ctx ends.
+func (s *Server) supply(ctx context.Context) {
+	client := &http.Client{Transport: s.Dialer.HTTP()}
+	defer client.CloseIdleConnections()
+	for ctx.Err() == nil {
+		leader := s.Leader()
+		reign, end := context.WithCancel(ctx)
+		go func() {
+			defer end()
+			for machine.Sleep(reign, leaderCheckEvery) && s.Leader() == leader {
+			}
+		}()
+		s.supplyUnder(reign, client, leader)
+	}
+}
+
+// supplyUnder returns when ctx ends.
+func (s *Server) supplyUnder(ctx context.Context, client *http.Client, leader string) {
+	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxPause) {
+		before := s.archive.Load()
+		hasLed, err := s.lead(ctx)
+		if !hasLed {
+			err = s.followAny(ctx, client, leader)
+		}
+		slog.Debug("the route feed is interrupted", "error", err)
+		if s.archive.Load() != before {
+			pause = minPause
+		}
+		machine.Sleep(ctx, pause)
+	}
+}
+
+// lead publishes editions until that fails.
+func (s *Server) lead(ctx context.Context) (hasLed bool, _ error) {
+	if s.Lead == nil {
+		return false, nil
+	}
+	press, err := s.Lead(ctx, s.archive.Load().Latest())
+	if err != nil {
+		return false, nil
+	}
+	for ctx.Err() == nil {
+		began := s.now()
+		e, err := press.Next(ctx, func(worked time.Duration) { s.pay(ctx, worked) })
+		if err == nil {
+			e.Signed, err = s.Dialer.Identity.Sign(e.Head.Encode())
+		}
+		if err != nil {
+			return true, err
+		}
+		s.publish(e)
+		machine.Sleep(ctx, editionEvery-(s.now()-began))
+	}
+	return true, ctx.Err()
+}
+
+// pay charges the gate for work that has been done, and so delays the next.
+func (s *Server) pay(ctx context.Context, worked time.Duration) {
+	self := trust.Owner{Host: "the route feed itself"}
+	// This fails only if ctx has ended, which the next step finds too.
+	_ = s.Gate.Await(ctx, workgate.Work{Class: workgate.RouteChanges, Owner: self, Cost: worked})
+}
+
+// followAny goes through another member if the leader gives nothing, as over a cut link. That
+// member may be following this one, and then it soon declines.
+func (s *Server) followAny(ctx context.Context, client *http.Client, leader string) error {
+	direct := &source{Server: s, client: client, addr: leader}
+	err := direct.follow(ctx)
+	others := slices.DeleteFunc(slices.Clone(s.Members()), func(addr string) bool {
+		return addr == leader || (s.Self != nil && addr == s.Self())
+	})
+	if direct.hasAnswered || len(others) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, detourTime)
+	defer cancel()
+	detour := &source{Server: s, client: client, addr: others[rand.IntN(len(others))]}
+	return detour.follow(ctx)
+}
+
+// source is a member from which editions are copied.
+type source struct {
+	*Server
+	client      *http.Client
+	addr        string
+	hasAnswered bool
+	answer      bytes.Buffer
+}
+
+// follow publishes each edition once it has all of it, until that fails.
+func (s *source) follow(ctx context.Context) error {
+	follower := routefeed.NewFollower(s.Cluster(), s.verify, math.MaxInt)
+	follower.StartFrom(s.archive.Load().Latest())
+	// Any date will do at first. It is the gateways that need a new one, and they check.
+	var date timestamp.Timestamp
+	for {
+		for q := follower.Poll(date); q != nil; q = follower.Fetch() {
+			if err := s.call(ctx, q); err != nil {
+				return err
+			}
+			began := s.now()
+			if err := follower.Take(q, s.answer.Bytes()); err != nil {
+				return err
+			}
+			if !q.IsPoll() {
+				s.pay(ctx, s.now()-began)
+			}
+		}
+		e := follower.Edition()
+		date = e.Head.Date
+		s.publish(e)
+	}
+}
+
+func (s *Server) verify(signed []byte) ([]byte, error) {
+	said, signer, err := s.Dialer.Identity.Verify(signed)
+	if err == nil && !signer.Is(trust.Member) {
+		err = fmt.Errorf("%s is no member", signer)
+	}
+	return said, err
+}
+
+// call fills s.answer.
+func (s *source) call(ctx context.Context, q *routefeed.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	body := bytes.NewReader(q.Encode())
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.addr+path, body)
+	if err != nil {
+		return err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	s.answer.Reset()
+	_, err = s.answer.ReadFrom(http.MaxBytesReader(nil, response.Body, maxAnswerBytes))
+	if err != nil || !s.Dialer.Machine.Hears(s.addr) {
+		return fmt.Errorf("no answer from %s: %v", s.addr, err)
+	}
+	s.hasAnswered = true
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s serves no route feed: %s", s.addr, response.Status)
+	}
+	return nil
+}

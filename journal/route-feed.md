@@ -1,0 +1,32 @@
+# The route feed
+
+A Router fetched one route for each miss, from the leader, so a fleet of 2,500 would have needed a day to learn 640,000 routes. The leader now cuts its map into a signed
+Merkle tree of pages, which followers and relays copy and serve, with patches from one edition to the next. A route takes 30 bytes to send and 38 to keep, where it took 440.
+[Package routefeed](../client/routefeed/doc.go) has the argument, and [the manual](../docs/route-feed.md) the wire format.
+
+## The options
+
+Only the last was built.
+
+| option | objection |
+|---|---|
+| Followers answer from their own range maps, after a ReadIndex. | A follower may hold a route that the watermark does not cover yet, and stamps mean nothing in another map. Relays have no map, and could prove nothing. |
+| A snapshot and a log of changes, numbered by the leader. | Each failover would start every gateway afresh: 120 MB for each of 10,000. |
+| Each page signed by itself. | A relay could replay an old page, since nothing says that it is still current. |
+| A Merkle tree alone, with no patches. | One change would cost each gateway three blocks, or about 25 KB. |
+| Changes as signed lists of routes, which a gateway merges by epoch. | It needs a second way to prove and to order routes, and a false epoch would outlast its purge. |
+| Pages without leaders. | A zone's loss would cost nothing, but two first requests in three would go to a follower. |
+| A Merkle tree that is cut by content, with patches that are only hints. | A gateway copies and hashes about 25 KB for each change. |
+
+To show a relay's head to be new, we first meant to have the leader sign a tree of the gateways' nonces. But a gateway can already get a timestamp that no relay can forge or
+replay. So the leader dates each edition with one, and a gateway demands a date above its own. One signature then serves any number of gateways.
+
+The feed is off by default, because a program that touches ten keys should not load 120 MB. Starting it after some number of misses was weighed and left: memory would then
+jump at a moment that nobody chose.
+
+## What is still open
+
+- The feed lags by up to 0.7 s, so it is no evidence for [a route check](bugs/former-replica.md).
+- A gateway that wants one span is still sent the patches of all keys.
+- A zone's moved leaders take about 2 minutes to arrive with 640,000 ranges, and 11 with 4 million, by calculation. Other changes of leader queue behind them. Changes of epoch do not.
+- Without the feed, `Router.Scan` makes one lookup for each range.
