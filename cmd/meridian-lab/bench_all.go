@@ -78,7 +78,7 @@ late the generator sent requests + how late it read answers: past half of the p9
 
 Events: ` + strings.Join(everything.Events(1, true), ", ") + `.
 
-A surge is 1.5 times the rate, and a flood 3 times. Storms and a dead zone take a quarter of the gateways' cores.
+A surge is 1.5 times the rate, and a flood 3 times. Storms and a dead zone take a quarter of the gateways' cores. In feed-one a new gateway loads every route, and in feed-fleet all --callers do. With feed-changes or feed-dead-zone, all gateways follow the route feed for the whole run, and 200 more are watched.
 
 Examples:
   meridian-lab bench all

@@ -20,6 +20,8 @@ type event struct {
 	needsRanges bool
 	// needsCores says that this process has much to do, on cores that the gateways must give up.
 	needsCores bool
+	// needsFeed has all gateways follow the route feed, for the whole run.
+	needsFeed bool
 }
 
 const steady = "steady"
@@ -33,6 +35,13 @@ var events = []event{
 	{name: "all-frozen", play: (*run).freezeAll},
 	{name: "cold-routers", play: storm(dialRouter), needsRanges: true, needsCores: true},
 	{name: "grpc-callers", play: storm(dialGRPC), needsRanges: true, needsCores: true},
+	{name: "feed-one", play: (*run).feedOne, needsRanges: true, needsCores: true},
+	{name: "feed-fleet", play: (*run).feedFleet, needsRanges: true, needsCores: true},
+	{name: "feed-changes", play: (*run).feedChanges, needsRanges: true, needsFeed: true},
+	{
+		name: "feed-dead-zone", play: (*run).feedDeadZone,
+		needsRanges: true, needsCores: true, needsFeed: true,
+	},
 	{name: "failover", play: (*run).failOver, needsRanges: true},
 	{name: "cold-start", play: (*run).startCold, needsRanges: true},
 	{name: "dead-zone", play: (*run).loseZone, needsRanges: true, needsCores: true},

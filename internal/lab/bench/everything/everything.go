@@ -86,6 +86,9 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		if slices.Contains(failover.Kinds(1, true), name) && failover.NeedsFaultyMachine(name) {
 			config.Cluster.Faulty = true
 		}
+		if eventNamed(name).needsFeed {
+			config.Load.FollowsFeed = true
+		}
 		if eventNamed(name).needsCores {
 			config.Load.SpareCores = runtime.GOMAXPROCS(0) / 4
 		}

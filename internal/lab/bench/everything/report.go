@@ -53,6 +53,9 @@ func conditions(c Config) string {
 	if c.Cluster.TLS {
 		transport = "TLS"
 	}
+	if c.Load.FollowsFeed {
+		transport += ", route feed"
+	}
 	if c.Veth {
 		transport += ", veth"
 	}

@@ -47,6 +47,9 @@ type Plan struct {
 	// Zones, if set, are those that the workers' gateways say they are in, in round-robin order.
 	Zones []zone.Name
 
+	// FollowsFeed has each Router follow the route feed. It keeps only the first page, since
+	// thousands of whole tables would not fit, but is sent every change.
+	FollowsFeed bool
 	// Routes, if it has any ranges, gives each gateway a Router. RouteRate is the lookups a second
 	// that miss the gateways' caches, and each answer is checked against Routes. If that has no
 	// Stores, the nodes are real and ranges move, so a route need only hold its key.

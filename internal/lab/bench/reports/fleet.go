@@ -32,6 +32,7 @@ type Fleet struct {
 
 	packed   atomic.Bool
 	eras     atomic.Uint64
+	changes  atomic.Uint64
 	commands atomic.Int64
 }
 
@@ -60,7 +61,7 @@ func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
 
 func (f *Fleet) start() error {
 	for i := range f.Stores {
-		n := &node{Fleet: f, index: i, dialer: f.config.Dialer}
+		n := &node{Fleet: f, index: i, dialer: f.config.Dialer, changed: make(chan struct{}, 1)}
 		n.announceReady = sync.OnceFunc(func() { f.ready <- struct{}{} })
 		addr := fmt.Sprintf("n%d.%s:20160", i+1, fakeHost)
 		if f.config.Machines != nil {

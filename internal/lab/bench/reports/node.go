@@ -21,6 +21,9 @@ const retryPause = 100 * time.Millisecond
 // node is one made-up storage node, with connections of its own.
 type node struct {
 	*Fleet
+	// changed says that Fleet.ChangeSome has changed one of the node's ranges.
+	changed chan struct{}
+
 	index  int
 	dialer port.Dialer
 	// process is nil unless the node has a Machine.

@@ -287,6 +287,8 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 			}
 		case <-s.reportAgain:
 			isDue = everyRange
+		case <-s.changed:
+			isDue = s.isChanging
 		case <-peersChecked.C:
 			if s.era() == reported {
 				continue
