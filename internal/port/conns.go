@@ -45,6 +45,7 @@ type connTable struct {
 	limitBytes int64
 	memory     [memoryKinds]memoryLimit
 	id         *trust.Identity
+	turnstiles turnstiles
 
 	mu sync.Mutex
 	// open is nil once the port has closed.
@@ -79,6 +80,8 @@ type accountedConn struct {
 	table   *connTable
 	revoked atomic.Bool
 	outbox  *Outbox // Nil if writes block as usual.
+	// turnstiles do not change after the connection is set up.
+	turnstiles turnstiles
 
 	// The port's lock guards these. The account and isLight do not change after the connection is
 	// set up.
@@ -162,7 +165,7 @@ func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 		}
 		s.evict(most.conns.Front())
 	}
-	conn := &accountedConn{TCPConn: tcp, table: s}
+	conn := &accountedConn{TCPConn: tcp, table: s, turnstiles: s.turnstiles}
 	s.open[conn] = struct{}{}
 	s.unidentified.add(conn, trust.OwnerOf(trust.Caller{}, tcp.RemoteAddr()))
 	return conn, nil
@@ -196,6 +199,7 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 	}
 	s.unidentified.remove(conn)
 	conn.isLight = isLight
+	conn.turnstiles = s.turnstilesOf(owner)
 	s.identified.add(conn, owner)
 	return nil
 }

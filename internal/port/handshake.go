@@ -79,6 +79,7 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 // begin waits for the first turn. It fails if the caller has left by then.
 func (c *handshakeConn) begin(isMember bool) error {
 	c.claim.isMember = isMember
+	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
 	if err := c.takeTurn(); err != nil {
 		// crypto/tls would only tell the caller of an internal error. The caller may have left.
 		_, _ = io.WriteString(c.accountedConn, fastlane.BusyAlert)
@@ -125,6 +126,9 @@ func (c *handshakeConn) Write(b []byte) (int, error) {
 func (c *handshakeConn) takeTurn() error {
 	err := c.turns.take(c.claim)
 	c.hasTurn = err == nil
+	// A goroutine that another has woken inherits its processor. A chain of handshakes would keep
+	// that from the global run queue for 10 ms.
+	runtime.Gosched()
 	return err
 }
 

@@ -51,6 +51,7 @@ func NewOutbox(conn net.Conn) *Outbox {
 
 func (c *accountedConn) Write(b []byte) (int, error) {
 	if c.outbox == nil {
+		c.turnstiles.writes.Pass()
 		return c.TCPConn.Write(b)
 	}
 	return c.outbox.write(b)

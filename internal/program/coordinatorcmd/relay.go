@@ -61,6 +61,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	defer p.Close()
+	p.KeepRunQueuesShort()
 	addr := cmp.Or(c.Advertise, p.Addr().String())
 	if err := cli.CheckAddr("--advertise", addr); err != nil {
 		return cli.BadInput(err)

@@ -1,0 +1,33 @@
+package port
+
+// TLS and HTTP/2 run before anything knows what a request is, so the work gate cannot hold them
+// back. When thousands of connections have data at once, their goroutines would fill Go's run
+// queues, and Raft would wait behind them. They wait at a workgate.Turnstile instead.
+
+import (
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
+)
+
+// turnstiles are two, so that an answer does not wait behind new requests.
+type turnstiles struct{ reads, writes *workgate.Turnstile }
+
+// KeepRunQueuesShort makes all connections but those of members pass a turnstile after each read,
+// and before each write that may block. Call it before Serve.
+func (p *Port) KeepRunQueuesShort() {
+	p.conns.turnstiles = turnstiles{workgate.NewTurnstile(), workgate.NewTurnstile()}
+}
+
+// turnstilesOf exempts members, whose few connections carry Raft.
+func (s *connTable) turnstilesOf(owner trust.Owner) turnstiles {
+	if owner.Role == trust.Member {
+		return turnstiles{}
+	}
+	return s.turnstiles
+}
+
+func (c *accountedConn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b)
+	c.turnstiles.reads.Pass()
+	return n, err
+}
