@@ -116,7 +116,8 @@ func (s *Steering) Review(cores float64, busy bool) {
 }
 
 // use attaches a classic BPF program that returns the number of a socket for each datagram. It
-// sends a Poll or a Detour to one of the last sockets, and all else to one of the first.
+// sends a Poll, a Detour or a member's own message to one of the last sockets, where it does not
+// wait behind gateways' requests, and all else to one of the first.
 func (s *Steering) use(asks, polls int) {
 	if before := s.askLoops.Swap(int32(asks)); int(before) < asks {
 		s.widened()
@@ -134,7 +135,8 @@ func (s *Steering) use(asks, polls int) {
 	)
 	program := []unix.SockFilter{
 		{Code: load, K: fastlane.KindOffset},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(fastlane.Poll), Jt: 4},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(fastlane.Poll), Jt: 5},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(fastlane.Peer), Jt: 4},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(fastlane.Detour), Jt: 3},
 
 		{Code: load, K: fastlane.SessionOffset},

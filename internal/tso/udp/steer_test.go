@@ -82,6 +82,9 @@ func TestDatagramsGoToAsFewLoopsAsTheLoadNeeds(t *testing.T) {
 			t.Errorf("%s: asks went to %v and polls to %v, not %v and %v",
 				step.name, asks, polls, step.asks, step.polls)
 		}
+		if peers := spread(t, sockets, addr, fastlane.Peer); !slices.Equal(peers, step.polls) {
+			t.Errorf("%s: Raft's messages went to %v, not %v", step.name, peers, step.polls)
+		}
 	}
 }
 
