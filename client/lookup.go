@@ -99,6 +99,16 @@ func (p *lookupOrder) hearLeader(addr string) {
 	}
 }
 
+// listedLeaderUnless returns the leader that the rosters name, or nothing if that is addr.
+func (p *lookupOrder) listedLeaderUnless(addr string) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listedLeader == addr {
+		return ""
+	}
+	return p.listedLeader
+}
+
 func (p *lookupOrder) distrustRelays() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

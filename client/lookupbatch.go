@@ -1,7 +1,7 @@
 package client
 
-// A Router that shares a Client's sessions asks the leader with fastlane.Lookup frames. It has one
-// under way at a time, and the keys that are wanted meanwhile share the next. So the busier the
+// A Router that shares a Client's sessions asks members with fastlane.Lookup frames. It has one
+// under way at each, and the keys that are wanted meanwhile share the next. So the busier the
 // leader is, the more routes it gives for each frame.
 
 import (
@@ -18,9 +18,12 @@ import (
 const maxBatchedKeyBytes = fastlane.MaxCall - 2
 
 // framePatience is about as long as an election takes, before which no other way could answer
-// either. A hedge is forwarded, at many times a frame's cost, so those of a fleet would overload
-// members that are merely busy.
+// either. A hedge ends at the same leader, so those of a fleet would overload one that is merely
+// busy.
 const framePatience = 100 * time.Millisecond
+
+var errUnreported = errors.New("no range has reported for this key yet, or not to this leader: " +
+	"if this lasts, see `meridian status`")
 
 // lookupBatches is safe for concurrent use.
 type lookupBatches struct {
@@ -134,12 +137,16 @@ func (r *Router) sendBatches(session lookupSession) {
 		answer, err := session.LookUp(ctx, frame.body)
 		cancel()
 		routes := make([]*Route, len(frame.keys))
+		var answered int
 		if err == nil {
-			err = r.rememberAnswer(answer, frame.keys, routes)
+			answered, err = r.rememberAnswer(answer, frame.keys, routes)
 		}
 		for _, w := range frame.wanted {
 			w.route = routes[w.index]
 			w.err = err
+			if w.route == nil && w.index < answered {
+				w.err = errUnreported
+			}
 			close(w.done)
 		}
 	}
@@ -185,22 +192,24 @@ func (f *lookupFrame) add(w *wantedRoute) (hasRoom bool) {
 	return true
 }
 
-// rememberAnswer caches the routes of an answer, and puts each at the index of its key.
-func (r *Router) rememberAnswer(answer []byte, keys [][]byte, routes []*Route) error {
+// rememberAnswer caches the routes of an answer, and puts each at the index of its key. It returns
+// for how many keys the answer has a route, or says that there is none.
+func (r *Router) rememberAnswer(answer []byte, keys [][]byte, routes []*Route) (int, error) {
 	in := fastlane.RouteReader{Rest: answer}
-	for i := 0; i < len(keys) && len(in.Rest) > 0; i++ {
+	i := 0
+	for ; i < len(keys) && len(in.Rest) > 0; i++ {
 		route := readRoute(&in)
 		if route == nil {
 			continue
 		}
 		if in.HasFailed || !route.leadsTo(keys[i]) {
-			return errors.New("the answer to a lookup is malformed")
+			return 0, errors.New("the answer to a lookup is malformed")
 		}
 		route.Cluster = r.cluster.Chosen()
 		r.remember(route)
 		routes[i] = route
 	}
-	return nil
+	return i, nil
 }
 
 // readRoute reads what fastlane.AppendRoute and AppendReplica wrote, or returns nil for NoRoute.

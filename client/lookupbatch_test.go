@@ -50,7 +50,12 @@ func (l *slowLeader) router() *Router {
 	empty, _ := newRouter(context.Background(), r.seeds, r.cluster)
 	r.routes = empty.routes
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
-	r.batches.sessionWith = func(string) lookupSession { return l }
+	r.batches.sessionWith = func(addr string) lookupSession {
+		if addr != r.seeds[0] {
+			return nil
+		}
+		return l
+	}
 	return r
 }
 
@@ -114,7 +119,7 @@ func FuzzAnswerToALookup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, answer, key []byte) {
 		r := new(slowLeader).router()
 		routes := make([]*Route, 1)
-		_ = r.rememberAnswer(answer, [][]byte{key}, routes)
+		_, _ = r.rememberAnswer(answer, [][]byte{key}, routes)
 		if r.fromCache(key) != routes[0] || (routes[0] == nil && r.routes.entries.Len() > 0) {
 			t.Fatalf("%+v is not the route to %q", routes[0], key)
 		}

@@ -1,8 +1,8 @@
 package fastlane
 
-// A Call costs a frontend a goroutine, an HTTP request and JSON for one route. A Lookup asks the
-// leader for many routes in a compact form, and needs none of those. It serves only the usual case:
-// for a key that gets no route, the caller makes a Call, which is forwarded or says what is wrong.
+// A Call costs a frontend a goroutine, an HTTP request and JSON for one route. A Lookup asks a
+// member for many routes in a compact form, and needs none of those. A follower passes it on to the
+// leader.
 
 import (
 	"context"
@@ -17,8 +17,9 @@ import (
 const FeatureLookups Features = 1 << 7
 
 // Lookup is a kind of frame, whose body is up to MaxCall bytes of keys (AppendKey). Like a Call, it
-// is answered by Results, and can be cancelled. The answer is LookupRefused and a reason in words,
-// or LookupAnswered and then a route for each key in turn. It may end before the last key.
+// is answered by Results, and can be cancelled. The answer is LookupAnswered and then a route for
+// each key in turn, or else another outcome and a reason in words. If it ends before the last key,
+// ask for the rest with Calls.
 const Lookup Kind = 24
 
 // These begin the answer to a Lookup.
@@ -26,6 +27,8 @@ const (
 	LookupAnswered = 0
 	// LookupRefused says that the frontend is busy. Ask nobody again for about RetryAfter.
 	LookupRefused = 1
+	// LookupFailed says that another frontend may do better, as when this one reaches no leader.
+	LookupFailed = 2
 )
 
 const (
@@ -57,7 +60,7 @@ func Keys(body []byte) iter.Seq[[]byte] {
 	}
 }
 
-// NoRoute stands in an answer for a key that gets no route.
+// NoRoute stands in an answer for a key whose range has not reported to the leader yet.
 const NoRoute = 0
 
 // AppendRoute begins a route. AppendReplica must follow for each replica, the leader first.
@@ -113,8 +116,10 @@ func (c *Calls) LookUp(ctx context.Context, keys []byte) ([]byte, error) {
 		return nil, err
 	case len(result) == 0:
 		return nil, errors.New("the answer to a lookup is empty")
-	case result[0] != LookupAnswered:
+	case result[0] == LookupRefused:
 		return nil, Busy(result[1:])
+	case result[0] != LookupAnswered:
+		return nil, errors.New(string(result[1:]))
 	}
 	return result[1:], nil
 }

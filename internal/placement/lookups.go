@@ -23,8 +23,10 @@ const (
 // Lookup is a fastlane.Lookup that has passed the work gate.
 type Lookup interface {
 	Keys() []byte
-	// Answer must be called once. It does not block, and keeps none of the answer.
+	// Either Answer or Decline must be called, once. They do not block, and keep none of the
+	// answer. Decline says that this member does not lead, or cannot show that it does.
 	Answer(answer []byte)
+	Decline()
 }
 
 // lookupQueue is bounded by the number of sessions, each of which has only a few lookups open.
@@ -36,7 +38,7 @@ type lookupQueue struct {
 	waiting []Lookup
 }
 
-// LookUp has a lookup answered soon. If this member does not lead, the answer has no routes.
+// LookUp has a lookup answered or declined soon.
 func (s *Service) LookUp(lookup Lookup) {
 	s.lookups.mu.Lock()
 	defer s.lookups.mu.Unlock()
@@ -181,9 +183,8 @@ func (l *Leader) giveWhenAllowed(batch []draft) {
 	}
 }
 
-// declineLookups makes the callers ask again by a call, which can be forwarded.
 func declineLookups(batch []draft) {
 	for _, d := range batch {
-		d.Answer(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
+		d.Decline()
 	}
 }

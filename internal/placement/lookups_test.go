@@ -25,6 +25,8 @@ type frame struct {
 
 func (f frame) Keys() []byte { return f.keys }
 
+func (f frame) Decline() { f.answered <- "[]" }
+
 func (f frame) Answer(answer []byte) {
 	routes := []string{}
 	for in := (fastlane.RouteReader{Rest: answer[2:]}); len(in.Rest) > 0; {

@@ -60,7 +60,7 @@ var repeatable = []string{
 	"/pdpb.PD/GetAllStores", "/pdpb.PD/IsBootstrapped", "/pdpb.PD/GetGCSafePoint",
 	"/pdpb.PD/GetOperator", "/pdpb.PD/AllocID", "/pdpb.PD/AskBatchSplit", "/pdpb.PD/AskSplit",
 	"/meta_storagepb.MetaStorage/Get", "/etcdserverpb.KV/Range", "/etcdserverpb.Cluster/MemberList",
-	"/pdpb.PD/GetMembers", "/pdpb.PD/UpdateGCSafePoint",
+	"/pdpb.PD/GetMembers", "/pdpb.PD/UpdateGCSafePoint", lookUpFrames, lookUpKey,
 }
 
 // Group is what a process knows of the members.
@@ -82,10 +82,11 @@ type Forwarder struct {
 	// Gate, if it is set before any call, admits the lookups of Routes, and all calls to a Relay.
 	Gate *workgate.Gate
 
-	dialer port.Dialer
-	group  Group
-	paths  pathFinder
-	http   *http.Transport
+	dialer  port.Dialer
+	group   Group
+	paths   pathFinder
+	http    *http.Transport
+	lookups lookupQueue
 
 	mu sync.Mutex
 	// conns has separate connections for each caller's identity, so that one caller cannot use up
@@ -103,6 +104,7 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f := &Forwarder{dialer: dialer, group: group, conns: map[connKey]*grpc.ClientConn{}}
 	f.paths.members = group.Members
 	f.paths.probe = f.probe
+	f.paths.turnstile = workgate.NewTurnstile()
 	f.http = dialer.HTTP()
 	f.http.MaxIdleConnsPerHost = maxRouteConns
 	f.http.MaxConnsPerHost = maxRouteConns

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -23,6 +24,8 @@ import (
 const (
 	callCost  = 80 * time.Microsecond
 	routeCost = 5 * time.Microsecond
+	// A route in the fast lane's encoding is cheaper than one in PD's.
+	forwardedKeyCost = 3 * time.Microsecond
 	// nodeListCost is for a few hundred nodes.
 	nodeListCost = 500 * time.Microsecond
 	// A message can hold many reports, so it is priced by its size.
@@ -105,6 +108,9 @@ func workOf(ctx context.Context, request any) workgate.Work {
 	case *pdpb.QueryRegionRequest:
 		routes := len(request.Keys) + len(request.PrevKeys) + len(request.Ids)
 		work.Cost += time.Duration(routes) * routeCost
+	case *wrapperspb.BytesValue:
+		frames, _ := splitFrames(request.Value) // A single key may pass for none.
+		work.Cost += time.Duration(keysIn(frames...)) * forwardedKeyCost
 	case interface{ GetLimit() int32 }:
 		routes := request.GetLimit()
 		if routes <= 0 {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const (
@@ -75,6 +76,8 @@ type path struct {
 type pathFinder struct {
 	members func() []string
 	probe   func(ctx context.Context, addr string) (probeResult, error)
+	// turnstile spreads out the calls that a change of path wakes together.
+	turnstile *workgate.Turnstile
 
 	mu      sync.Mutex
 	current *path
@@ -123,6 +126,7 @@ func (f *pathFinder) do(
 		if ctx.Err() != nil || time.Since(began) > maxPathWait {
 			return errors.Join(ctx.Err(), errNoPath)
 		}
+		f.turnstile.Pass()
 		failed = p
 		answeredAfter = time.Now()
 	}
@@ -192,6 +196,7 @@ func (f *pathFinder) await(
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		f.turnstile.Pass()
 	}
 }
 

@@ -4,6 +4,7 @@ package frontend
 // has no goroutine, since thousands of those would stand between Raft and the processors.
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	// A caller is told of a wait from noticeableWait on, which is well before it would hedge.
 	noticeableWait = 25 * time.Millisecond
 )
+
+var errTooManyLookups = errors.New("this session has too many lookups open: ask again later")
 
 // TakeLookups lets the sessions that make calls send Lookups too. serve must not block, and must
 // see to it that each lookup is answered. Call it before Serve.
@@ -58,7 +61,7 @@ type Lookup struct {
 func (s *lookups) take(f fastlane.Frame) {
 	l := &Lookup{of: s, serial: f.Serial, keys: slices.Clone(f.Body)}
 	if hasRoom := s.replace(nil, l); !hasRoom {
-		l.Answer(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
+		l.refuse(fastlane.LookupFailed, errTooManyLookups)
 		return
 	}
 	work := workgate.Work{Class: workgate.Lookups, Owner: s.owner, Cost: lookupCost}
@@ -67,7 +70,7 @@ func (s *lookups) take(f fastlane.Frame) {
 	}
 	wait, err := s.gate.Submit(work, l)
 	if err != nil {
-		l.refuse(err)
+		l.refuse(fastlane.LookupRefused, err)
 	} else if wait >= noticeableWait {
 		s.tellOfBacklog(wait)
 	}
@@ -122,9 +125,11 @@ func (l *Lookup) Start() {
 // Answer takes what began with fastlane.BeginLookupAnswer. It never blocks, and keeps none of it.
 func (l *Lookup) Answer(answer []byte) {
 	l.of.replace(l, nil)
-	l.of.session.Send(fastlane.Frame{Kind: fastlane.Result, Serial: l.serial, Body: answer})
+	if !l.HasLeft() {
+		l.of.session.Send(fastlane.Frame{Kind: fastlane.Result, Serial: l.serial, Body: answer})
+	}
 }
 
-func (l *Lookup) refuse(why error) {
-	l.Answer(append(fastlane.BeginLookupAnswer(nil, fastlane.LookupRefused), why.Error()...))
+func (l *Lookup) refuse(outcome byte, why error) {
+	l.Answer(append(fastlane.BeginLookupAnswer(nil, outcome), why.Error()...))
 }
