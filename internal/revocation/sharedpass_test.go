@@ -36,7 +36,7 @@ func TestAMemberThatMayHaveAnOldDiskLeadsNoGatewayToTheSharedSecret(t *testing.T
 		{diskState: leadership.Unverified, isSharing: true}: http.StatusServiceUnavailable,
 	} {
 		mux := http.NewServeMux()
-		Open(nil, nil, "", revoked.Seeds{}, func() uint64 { return 1 }).Handle(mux, self, nil)
+		Open(nil, nil, "", revoked.Seeds{}, func() uint64 { return 1 }).Handle(mux, self, nil, nil)
 		target := revoked.Path + "?recipient=" + hex.EncodeToString(gateway.Public())
 		answer := httptest.NewRecorder()
 		mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, target, nil))

@@ -15,14 +15,15 @@ import (
 
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 // Handle answers polls at a member, which knows the addresses of all members. It passes on only
 // confirmed revocations, or a thief's list would soon be heard under a second name.
 // The function nodes returns a new list of the storage nodes' addresses.
-func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
+func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, nodes func() []string) {
 	l.HandleEndorsements(mux, func() int { return self.State().ActiveFormatLevel() })
-	endorsers := l.newEndorsers(self.Addrs, nodes)
+	endorsers := l.newEndorsers(gate, self.Addrs, nodes)
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
