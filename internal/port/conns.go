@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const (
@@ -46,6 +47,8 @@ type connTable struct {
 	memory     [memoryKinds]memoryLimit
 	id         *trust.Identity
 	turnstiles turnstiles
+	// newcomers is the turnstile for connections whose callers are not known yet.
+	newcomers *workgate.Turnstile
 
 	mu sync.Mutex
 	// open is nil once the port has closed.
@@ -165,7 +168,7 @@ func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 		}
 		s.evict(most.conns.Front())
 	}
-	conn := &accountedConn{TCPConn: tcp, table: s, turnstiles: s.turnstiles}
+	conn := &accountedConn{TCPConn: tcp, table: s, turnstiles: turnstiles{reads: s.newcomers}}
 	s.open[conn] = struct{}{}
 	s.unidentified.add(conn, trust.OwnerOf(trust.Caller{}, tcp.RemoteAddr()))
 	return conn, nil

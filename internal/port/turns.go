@@ -21,6 +21,9 @@ var (
 // placesPerTurn is how many new handshakes may wait for each turn. It is about two seconds of work.
 const placesPerTurn = 2048
 
+// longQueue is more handshakes than wait together unless a fleet is connecting.
+const longQueue = 32
+
 // turns decides which TLS handshakes may compute. It is safe for concurrent use.
 //
 // Members and other callers have a queue each, and those alternate. A caller has proved nothing
@@ -34,6 +37,8 @@ type turns struct {
 	members, others turnQueue
 	// wasMembers says that the last turn to be handed on went to the members' queue.
 	wasMembers bool
+	// backlogAt is when a new handshake last found longQueue others waiting.
+	backlogAt time.Time
 }
 
 // turnQueue has lists of channels, each of which is closed to give its handshake a turn.
@@ -77,6 +82,9 @@ func (t *turns) take(c claim) error {
 			return errQueueFull
 		}
 		line = &queue.fresh
+		if line.Len() >= longQueue {
+			t.backlogAt = time.Now()
+		}
 		queue.freshByHost[c.host]++
 		defer queue.forget(c.host)
 	}
@@ -112,6 +120,13 @@ func (t *turns) release() {
 		}
 	}
 	t.free++
+}
+
+// BacklogAt is when handshakes last had to wait in a long queue.
+func (p *Port) BacklogAt() time.Time {
+	p.handshakes.mu.Lock()
+	defer p.handshakes.mu.Unlock()
+	return p.handshakes.backlogAt
 }
 
 // hasRoom keeps half of the places for hosts that have none, so that one host cannot take them all.

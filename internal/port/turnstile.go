@@ -16,6 +16,7 @@ type turnstiles struct{ reads, writes *workgate.Turnstile }
 // and before each write that may block. Call it before Serve.
 func (p *Port) KeepRunQueuesShort() {
 	p.conns.turnstiles = turnstiles{workgate.NewTurnstile(), workgate.NewTurnstile()}
+	p.conns.newcomers = workgate.NewTurnstile()
 }
 
 // turnstilesOf exempts members, whose few connections carry Raft.

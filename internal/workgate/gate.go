@@ -56,6 +56,8 @@ const (
 	burstTime   = 1500 * time.Microsecond
 	// minBurst lets a few calls that come together pass even under the least budget.
 	minBurst = maxCost
+	// longWait is longer than work waits in an ordinary burst.
+	longWait = 25 * time.Millisecond
 )
 
 // Work describes what a caller wants done.
@@ -97,6 +99,8 @@ type Gate struct {
 	// lastWait is for how long each class's latest work had waited when it started.
 	lastWait [classCount]time.Duration
 	counts   [classCount]Counts
+	// backlogAt is when work last started that had waited for longWait.
+	backlogAt time.Time
 }
 
 // Counts says what has become of one class's work since the process started.
@@ -158,6 +162,16 @@ func (g *Gate) pay(work Work, waited time.Duration) {
 	g.tokens -= work.Cost
 	g.lastWait[work.Class] = waited
 	g.counts[work.Class].Started++
+	if waited >= longWait {
+		g.backlogAt = g.refilledAt
+	}
+}
+
+// BacklogAt is when there was last more work than the budget allowed.
+func (g *Gate) BacklogAt() time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.backlogAt
 }
 
 // drain runs for as long as any work is parked.

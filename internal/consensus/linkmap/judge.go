@@ -12,6 +12,9 @@ import (
 const (
 	// baseMargin is the least gain that is worth a handover.
 	baseMargin = 2 * time.Millisecond
+	// busyMargin takes its place while the leader has a backlog. That load slows its answers a
+	// little, and would follow the lead to any other member.
+	busyMargin = 50 * time.Millisecond
 	// Below minLoad timestamps a second, the group counts as idle, and no member is judged better
 	// than the leader.
 	minLoad = 20
@@ -53,6 +56,8 @@ type Group struct {
 	Preferred string
 	// PreferredZones are those in which the operator wants the leader, if any.
 	PreferredZones zone.Order
+	// HasBacklog says that handshakes or lookups have lately had to wait at this member.
+	HasBacklog bool
 }
 
 // decaying is a duration that halves every marginHalfLife.
@@ -172,6 +177,9 @@ func (m *Map) betterMember(
 ) (best Handover) {
 	j := &m.judge
 	margin := max(j.margin.at(now), baseMargin)
+	if m.group.HasBacklog {
+		margin = max(margin, busyMargin)
+	}
 	candidates := map[string]candidate{}
 	calm := true
 	var bestGain float64
@@ -185,7 +193,7 @@ func (m *Map) betterMember(
 		reason, lostGateways := m.lostGateways(leader, member)
 		calm = calm && !lostGateways &&
 			!m.compareWithLeader(weighted, leader, member, baseMargin).better()
-		better := c.better() || (lostGateways && margin == baseMargin && !c.worse())
+		better := c.better() || (lostGateways && j.margin.at(now) <= baseMargin && !c.worse())
 		record := j.thisTerm.candidates[member.Name]
 		convinced := record.note(step, better, c.worse())
 		candidates[member.Name] = record
@@ -205,7 +213,7 @@ func (m *Map) betterMember(
 	j.thisTerm.candidates = candidates
 	j.noteCalm(step, calm)
 	if best.To != "" && !j.thisTerm.helped && m.history.wasAutomatic() {
-		best.Margin = min(4*margin, 2*unreachable)
+		best.Margin = min(4*max(j.margin.at(now), baseMargin), 2*unreachable)
 	}
 	return best
 }

@@ -329,3 +329,14 @@ func TestAnElectionIsNotPassedOffAsAHandover(t *testing.T) {
 		t.Fatalf("the change is explained as %+v", change)
 	}
 }
+
+func TestALeaderWithABacklogHandsOverOnlyIfItIsFarSlower(t *testing.T) {
+	w := newWorld(0)
+	w.group.HasBacklog = true
+	w.spoil(func() string { return w.group.Leader }, slow(15*ms))
+	w.run(time.Minute)
+	w.expect(t, "a load that follows the leader", 0, 0)
+	w.spoil(is("a"), slow(200*ms))
+	w.run(time.Second)
+	w.expect(t, "a slow link", 1, 1)
+}

@@ -3,8 +3,10 @@ package member
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
@@ -49,8 +51,19 @@ func (m *Member) withLinks(f func(links *linkmap.Map, now leadership.Time)) {
 	m.links.mu.Lock()
 	defer m.links.mu.Unlock()
 	t := m.time()
-	m.links.Observe(t.Now, m.published.Load().group())
+	group := m.published.Load().group()
+	group.HasBacklog = m.hasBacklog()
+	m.links.Observe(t.Now, group)
 	f(&m.links.Map, t)
+}
+
+// backlogMemory outlasts the reports on links that were made during a backlog.
+const backlogMemory = 2 * time.Second
+
+func (m *Member) hasBacklog() bool {
+	return slices.ContainsFunc(m.config.Queues, func(q Queue) bool {
+		return time.Since(q.BacklogAt()) < backlogMemory
+	})
 }
 
 // TakeReport gives the link map a frontend's report on its links. own says that it comes from this

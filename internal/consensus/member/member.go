@@ -47,9 +47,14 @@ type Config struct {
 	Listen net.Addr
 	Peers  leadership.Members
 	Zone   zone.Name
+	// Queues are those in which callers wait for this process.
+	Queues []Queue
 	// XDPDevice is for the member's frontend.
 	XDPDevice string
 }
+
+// Queue tells when it was last long.
+type Queue interface{ BacklogAt() time.Time }
 
 const (
 	// holdTimeout is how long the frontend holds a request while it finds no leader. It outlasts a
