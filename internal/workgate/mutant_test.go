@@ -19,6 +19,8 @@ func TestMutantsOfTheGateAreCaught(t *testing.T) {
 			"own > g.budgetOf(maxOwnBacklog)", "false", "identity 0 has queued"},
 		"a full class refuses everyone": {"TestAFullQueue", "gate.go",
 			"own > 0 && ", "", "other work has waited"},
+		"the turnstile ignores the scheduler": {"TestFewOfThousands", "turnstile.go",
+			"runtime.Gosched()", "_ = runtime.Gosched", "callers went ahead"},
 		"departed callers are served": {"TestWorkWhoseCaller", "gate.go",
 			"if next.job.HasLeft() {", "if false {", "have held one up"},
 	} {
