@@ -87,21 +87,22 @@ type Forwarder struct {
 	paths   pathFinder
 	http    *http.Transport
 	lookups lookupQueue
+	choice  *connChoice
 
-	mu sync.Mutex
-	// conns has separate connections for each caller's identity, so that one caller cannot use up
-	// the HTTP/2 streams of another.
+	mu    sync.Mutex
 	conns map[connKey]*grpc.ClientConn
 }
 
 type connKey struct {
-	addr   string
-	caller trust.Caller
+	addr string
+	// number is from connChoice.
+	number int
 }
 
 // NewForwarder returns a Forwarder whose dialer must accept only members.
 func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f := &Forwarder{dialer: dialer, group: group, conns: map[connKey]*grpc.ClientConn{}}
+	f.choice = newConnChoice(dialer.Identity.Self())
 	f.paths.members = group.Members
 	f.paths.probe = f.probe
 	f.paths.turnstile = workgate.NewTurnstile()
@@ -111,12 +112,12 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	return f
 }
 
-// conn returns the connection to a member for one caller. Whenever it has to open one, it closes
-// those to former members.
-func (f *Forwarder) conn(addr string, caller trust.Caller) (*grpc.ClientConn, error) {
+// conn returns one of the connections to a member. Whenever it has to open one, it closes those
+// to former members.
+func (f *Forwarder) conn(addr string, number int) (*grpc.ClientConn, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	key := connKey{addr, caller}
+	key := connKey{addr, number}
 	if conn := f.conns[key]; conn != nil {
 		return conn, nil
 	}
@@ -147,7 +148,7 @@ func (f *Forwarder) Close() {
 // probe tests the path through one member, with the cheapest call that the leader answers only
 // after a quorum check. A member that forwards the call sets hopsKey in its answer.
 func (f *Forwarder) probe(ctx context.Context, addr string) (probeResult, error) {
-	conn, err := f.conn(addr, f.dialer.Identity.Self())
+	conn, err := f.conn(addr, ownConn)
 	if err != nil {
 		return probeResult{}, err
 	}
@@ -195,15 +196,17 @@ func hopsFrom(ctx context.Context) int {
 	return hopsOf(metadata.ValueFromIncomingContext(ctx, hopsKey))
 }
 
-// onward returns the connection and the context with which to forward the call of ctx.
+// onward returns the connection and the context with which to forward the call of ctx. The
+// caller must call done once the call has ended, even after an error.
 func (f *Forwarder) onward(
 	ctx context.Context, addr string,
-) (*grpc.ClientConn, context.Context, error) {
+) (_ *grpc.ClientConn, _ context.Context, done func(), _ error) {
 	caller := trust.CallerFrom(ctx)
-	conn, err := f.conn(addr, caller)
+	number, done := f.choice.choose(caller)
+	conn, err := f.conn(addr, number)
 	ctx = metadata.AppendToOutgoingContext(ctx,
 		hopsKey, strconv.Itoa(hopsFrom(ctx)+1), clusterKey, f.clusterText())
-	return conn, port.OnBehalfOf(ctx, caller), err
+	return conn, port.OnBehalfOf(ctx, caller), done, err
 }
 
 func (f *Forwarder) clusterText() string { return strconv.FormatUint(f.group.Cluster(), 10) }
@@ -247,7 +250,8 @@ func (f *Forwarder) invoke(ctx context.Context, method string, request any) (any
 func (f *Forwarder) invokeInto(ctx context.Context, method string, request, answer any) error {
 	var outcome error
 	call := func(ctx context.Context, addr string) bool {
-		conn, ctx, err := f.onward(ctx, addr)
+		conn, ctx, done, err := f.onward(ctx, addr)
+		defer done()
 		if err != nil {
 			return false
 		}
@@ -334,7 +338,8 @@ func (f *Forwarder) splice(method string, call grpc.ServerStream) error {
 	var outcome error
 	both := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	copyBothWays := func(ctx context.Context, addr string) bool {
-		conn, ctx, err := f.onward(ctx, addr)
+		conn, ctx, done, err := f.onward(ctx, addr)
+		defer done()
 		if err != nil {
 			return false
 		}
