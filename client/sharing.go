@@ -161,8 +161,9 @@ var errNoSession = errors.New("the session with that address is not up")
 type overSessions struct {
 	client *Client
 	// guard is nil without TLS.
-	guard *guard
-	own   http.RoundTripper
+	guard    *guard
+	own      http.RoundTripper
+	relayUse relayUse
 }
 
 func (o *overSessions) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -214,7 +215,11 @@ func (o *overSessions) forLookups(addr string) lookupSession {
 	if s == nil || s.Calls == nil || s.MustProve || s.Features&fastlane.FeatureLookups == 0 {
 		return nil
 	}
-	return guardedLookups{s.Calls, o}
+	direct := guardedLookups{s.Calls, o}
+	if relay := o.client.relayForLookups(addr); relay != nil && !o.relayUse.isResting() {
+		return relayedLookups{direct, relay, &o.relayUse}
+	}
+	return direct
 }
 
 type guardedLookups struct {

@@ -60,7 +60,7 @@ var repeatable = []string{
 	"/pdpb.PD/GetAllStores", "/pdpb.PD/IsBootstrapped", "/pdpb.PD/GetGCSafePoint",
 	"/pdpb.PD/GetOperator", "/pdpb.PD/AllocID", "/pdpb.PD/AskBatchSplit", "/pdpb.PD/AskSplit",
 	"/meta_storagepb.MetaStorage/Get", "/etcdserverpb.KV/Range", "/etcdserverpb.Cluster/MemberList",
-	"/pdpb.PD/GetMembers", "/pdpb.PD/UpdateGCSafePoint", lookUpFrames, lookUpKey,
+	"/pdpb.PD/GetMembers", "/pdpb.PD/UpdateGCSafePoint", lookUpFrames, lookUpRelayed, lookUpKey,
 }
 
 // Group is what a process knows of the members.

@@ -56,7 +56,7 @@ func (l *echoingLeader) follower(t *testing.T, hasRouteService bool) *Forwarder 
 	}
 	server := grpc.NewServer(append(nonce.Echo(), grpc.ChainUnaryInterceptor(count))...)
 	if hasRouteService {
-		RegisterRoutes(server, l)
+		RegisterRoutes(server, l, func(uint64) *fastlane.Session { return nil })
 	}
 	listener := bufconn.Listen(1 << 20)
 	go server.Serve(listener)
@@ -122,6 +122,22 @@ func TestAFleetsLookupsAtAFollowerCostOneConnectionAndAFewCalls(t *testing.T) {
 	})
 }
 
+func TestARelayMergesEvenLookupsThatComeOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lookups = 400
+		leader := new(echoingLeader)
+		f := leader.follower(t, true)
+		for i := range lookups {
+			f.RelayLookUp(24, lookupOf(i))
+			time.Sleep(time.Second / lookups)
+		}
+		time.Sleep(maxCallGap)
+		if leader.lookups.Load() != lookups || leader.calls.Load() > lookups/4 {
+			t.Errorf("%d calls brought %d lookups", leader.calls.Load(), leader.lookups.Load())
+		}
+	})
+}
+
 func TestLookupsOverHTTPAreForwardedWithoutAConnectionEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leader := new(echoingLeader)
@@ -183,7 +199,7 @@ func TestForwardedFramesThatAreMalformedOrTooManyAreRefused(t *testing.T) {
 		make([]byte, maxForwardedKeys+1),
 		slices.Repeat(fullFrame, maxForwardedKeys/fastlane.MaxLookupKeys+1),
 	} {
-		if _, err := answerFrames(new(echoingLeader), request); err == nil {
+		if _, err := answerFrames(new(echoingLeader), nil, request); err == nil {
 			t.Errorf("a bad request of %d bytes was answered", len(request))
 		}
 	}

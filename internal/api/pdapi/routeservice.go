@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,8 @@ const (
 	// lookUpFrames takes the bodies of fastlane.Lookup frames, and returns their answers in the
 	// same order. Each follows its length, as a key in a frame does.
 	lookUpFrames = "/" + routeService + "/LookUpFrames"
+	// lookUpRelayed is the same for frames that begin with a ticket. Their answers end with a tag.
+	lookUpRelayed = "/" + routeService + "/LookUpRelayed"
 	// lookUpKey takes a key, and returns the body for placement.RoutePattern. That is empty if no
 	// range has reported for the key.
 	lookUpKey = "/" + routeService + "/LookUpKey"
@@ -37,10 +40,16 @@ type RouteSource interface {
 	RouteAsJSON(ctx context.Context, key []byte) ([]byte, error)
 }
 
+// Sessions returns the session that a ticket names, or nil.
+type Sessions func(id uint64) *fastlane.Session
+
 // RegisterRoutes adds the service to a member's gRPC server.
-func RegisterRoutes(server *grpc.Server, source RouteSource) {
+func RegisterRoutes(server *grpc.Server, source RouteSource, sessions Sessions) {
 	frames := func(_ context.Context, request []byte) ([]byte, error) {
-		return answerFrames(source, request)
+		return answerFrames(source, nil, request)
+	}
+	relayed := func(_ context.Context, request []byte) ([]byte, error) {
+		return answerFrames(source, sessions, request)
 	}
 	key := func(ctx context.Context, key []byte) ([]byte, error) {
 		route, err := source.RouteAsJSON(ctx, key)
@@ -49,13 +58,16 @@ func RegisterRoutes(server *grpc.Server, source RouteSource) {
 		}
 		return route, nil
 	}
-	methods := []grpc.MethodDesc{onBytes("LookUpFrames", frames), onBytes("LookUpKey", key)}
+	methods := []grpc.MethodDesc{
+		onBytes(lookUpFrames, frames), onBytes(lookUpRelayed, relayed), onBytes(lookUpKey, key),
+	}
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: routeService, Methods: methods}, nil)
 }
 
 // onBytes describes a unary method whose request and answer are each a google.protobuf.BytesValue.
-func onBytes(name string, serve func(context.Context, []byte) ([]byte, error)) grpc.MethodDesc {
-	info := &grpc.UnaryServerInfo{FullMethod: "/" + routeService + "/" + name}
+func onBytes(method string, serve func(context.Context, []byte) ([]byte, error)) grpc.MethodDesc {
+	name := strings.TrimPrefix(method, "/"+routeService+"/")
+	info := &grpc.UnaryServerInfo{FullMethod: method}
 	unwrapped := func(ctx context.Context, request any) (any, error) {
 		answer, err := serve(ctx, request.(*wrapperspb.BytesValue).Value)
 		return wrapperspb.Bytes(answer), err
@@ -97,7 +109,8 @@ func keysIn(frames ...[]byte) (total int) {
 }
 
 // answerFrames fails as a whole if this member stops leading. The sender then finds the new leader.
-func answerFrames(source RouteSource, request []byte) (answers []byte, _ error) {
+// sessions is nil unless the frames have tickets.
+func answerFrames(source RouteSource, sessions Sessions, request []byte) (answers []byte, _ error) {
 	frames, err := splitFrames(request)
 	if err != nil || keysIn(frames...) > maxForwardedKeys {
 		return nil, status.Error(codes.InvalidArgument, errBadFrames.Error())
@@ -106,28 +119,51 @@ func answerFrames(source RouteSource, request []byte) (answers []byte, _ error) 
 	answering.Add(len(frames))
 	lookups := make([]forwardedLookup, len(frames))
 	for i, keys := range frames {
+		if sessions != nil {
+			_, keys, _ = fastlane.SplitTicket(keys) // A frame without a ticket gets no tag below.
+		}
 		lookups[i] = forwardedLookup{keys: keys, answering: &answering}
 		source.LookUp(&lookups[i])
 	}
 	answering.Wait()
-	for _, lookup := range lookups {
-		if lookup.answer == nil {
+	for i, lookup := range lookups {
+		if lookup.isDeclined {
 			return nil, statusOf(placement.ErrNotLeader)
+		}
+		if sessions != nil {
+			lookup.answer = sessions.withTag(frames[i], lookup.answer)
 		}
 		answers = fastlane.AppendKey(answers, lookup.answer)
 	}
 	return answers, nil
 }
 
-// forwardedLookup is a placement.Lookup that has come in a call of lookUpFrames.
+// withTag lets the gateway that sent a frame check its answer. The answer is a failure instead if
+// the ticket names no session here, as when the gateway takes another member for the leader.
+func (find Sessions) withTag(frame, answer []byte) []byte {
+	id, _, hasTicket := fastlane.SplitTicket(frame)
+	if session := find(id); hasTicket && session != nil {
+		routes := answer[len(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered)):]
+		if tag, err := session.LookupTag(frame, routes); err == nil {
+			return append(answer, tag...)
+		}
+	}
+	return answerForFailure(errors.New("the lookup's ticket names no session with the leader"))
+}
+
+// forwardedLookup is a placement.Lookup that has come from another process.
 type forwardedLookup struct {
 	keys, answer []byte
+	isDeclined   bool
 	answering    *sync.WaitGroup
 }
 
 func (l *forwardedLookup) Keys() []byte { return l.keys }
 
-func (l *forwardedLookup) Decline() { l.answering.Done() }
+func (l *forwardedLookup) Decline() {
+	l.isDeclined = true
+	l.answering.Done()
+}
 
 func (l *forwardedLookup) Answer(answer []byte) {
 	l.answer = slices.Clone(answer)

@@ -119,6 +119,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	go relay.Run(ctx)
 	d.TakeCalls(mux)
+	d.TakeLookups(gate, func(lookup *frontend.Lookup) { forwarder.RelayLookUp(d.Relays(), lookup) })
 	startFeed(ctx, feedserver.Config{Dialer: dialer, Gate: gate}, group, d)
 	go d.Serve(p.LightMagic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))

@@ -31,6 +31,32 @@ func (fe *Frontend) TakeLookups(gate *workgate.Gate, serve func(*Lookup)) {
 	fe.lookups = &lookupService{gate, serve}
 }
 
+func (fe *Frontend) lookupFeature() fastlane.Features {
+	if fe.config.Member == nil {
+		return fastlane.FeatureRelayedLookups
+	}
+	return fastlane.FeatureLookups
+}
+
+// Relays counts the relays in the roster.
+func (fe *Frontend) Relays() (count int) {
+	for _, frontend := range fe.roster.listed() {
+		if frontend.Flags&fastlane.IsMember == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// SessionForTicket returns the session that a relayed lookup names, or nil if there is none.
+func (fe *Frontend) SessionForTicket(id uint64) *fastlane.Session {
+	s := fe.sessions.find(id)
+	if s == nil || s.ID != id || s.revoked.Load() {
+		return nil
+	}
+	return s.Session
+}
+
 type lookupService struct {
 	gate  *workgate.Gate
 	serve func(*Lookup)

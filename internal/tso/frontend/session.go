@@ -250,7 +250,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.calls.open = map[uint64]openCall{}
 		}
 		if s.calls != nil && fe.lookups != nil {
-			s.Features |= fastlane.FeatureLookups
+			s.Features |= fe.lookupFeature()
 			s.lookups = &lookups{lookupService: fe.lookups, session: lane, owner: owner}
 			defer s.lookups.cancel(func(uint64) bool { return true })
 		}

@@ -51,6 +51,42 @@ func TestAGatewayWithARouterMakesOneConnectionToEachMember(t *testing.T) {
 	})
 }
 
+// lookupsAt counts the lookups that have passed a server's work gate.
+func lookupsAt(t *testing.T, group *cluster.Cluster, server *cluster.Node) float64 {
+	const series = `meridian_gated_work_total{class="lookups",outcome="started"}`
+	count, err := group.Metric(labtest.Context(t), server, series)
+	labtest.Must(t, err)
+	return count
+}
+
+func TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly(t *testing.T) {
+	t.Parallel()
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
+			const lookups = 20
+			group := labtest.Start(t, cluster.Config{TLS: secure, Relays: 1, Stores: 1})
+			options := group.GatewayOptions(group.Dialer().Identity.ClientTLS())
+			gateway := dial(t, group.Addrs(), options...)
+			router := gateway.NewRouter()
+			// A gateway that refused the relay's answers would ask it only once in a while.
+			labtest.Await(t, func() error {
+				before := lookupsAt(t, group, group.Relays[0])
+				for range lookups {
+					_, err := gateway.Timestamp(labtest.Context(t))
+					labtest.Must(t, err)
+					lookUp(t, router, []byte("key"))
+				}
+				if got := lookupsAt(t, group, group.Relays[0]) - before; got < lookups {
+					return fmt.Errorf("the relay got %v of %d lookups", got, lookups)
+				}
+				return nil
+			})
+			group.Relays[0].Freeze()
+			lookUp(t, router, []byte("key"))
+		})
+	}
+}
+
 func TestAClientsRouterGetsRoutesThroughFaults(t *testing.T) {
 	t.Parallel()
 	for _, secure := range []bool{false, true} {
