@@ -33,6 +33,13 @@ const (
 	// searchEvery. An outage of the group looks the same, so the search must add little load.
 	searchAfter = time.Second
 	searchEvery = 250 * time.Millisecond
+	// Each try costs two handshakes, so that pause doubles after every triesPerDoubling tries, up
+	// to maxSearchDoublings times.
+	triesPerDoubling   = 8
+	maxSearchDoublings = 5
+	// A Client gets a roster from each member in its reach within rosterPeriod. While those name a
+	// leader, late lookups mean that it is busy, and a fleet's tunnels would only add to that.
+	rosterPeriod = 8 * time.Second
 	// maxTunnelsPerRelay is small, because gateways need a relay's tunnels for their passes too.
 	maxTunnelsPerRelay = 4
 	// maxFollowedRelays are asked for news of revocations while the members are out of reach.
@@ -48,15 +55,16 @@ type detours struct {
 	relays []string
 	// named are those of them that a member has named in answer to watchMembers.
 	named []string
-	// listed is the last argument of hearListed.
-	listed []string
+	// listed is the last argument of hearListed, which was called at listedAt.
+	listed   []string
+	listedAt time.Time
 	// inUse is the detour that gave the last route. It is empty if that came directly.
 	inUse string
 	// waitingSince is when the first lookup since the last route was sent, or zero.
 	waitingSince time.Time
-	// The search has made tries so far, the last at triedAt.
-	tries   int
-	triedAt time.Time
+	// The search has made tries so far, the last at triedAt, and triesInVain since the last route.
+	tries, triesInVain int
+	triedAt            time.Time
 	// directTriedAt is when a lookup last asked the members before the detour in use.
 	directTriedAt time.Time
 }
@@ -80,6 +88,7 @@ func (d *detours) hear(header string) {
 func (d *detours) hearListed(relays []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.listedAt = time.Now()
 	if len(relays) == 0 || slices.Equal(relays, d.listed) {
 		return
 	}
@@ -125,7 +134,9 @@ func (r *Router) watchRelays(ctx context.Context) {
 		if at := r.polledAt.Load(); at != nil && time.Since(*at) < membersTimeout {
 			continue
 		}
-		if r.askForRelays(ctx, r.detours.toAsk(failures, r.seeds)) {
+		addr := r.detours.toAsk(failures, r.seeds)
+		isMember := r.batches.session(addr) != nil
+		if !isMember && r.askForRelays(ctx, addr) {
 			failures = 0
 		} else {
 			failures++
@@ -201,13 +212,22 @@ func (d *detours) search() (addr string, isDue bool) {
 	if d.waitingSince.IsZero() {
 		d.waitingSince = time.Now()
 	}
-	isStalled := time.Since(d.waitingSince) > searchAfter
-	if !isStalled || len(d.relays) == 0 || time.Since(d.triedAt) < searchEvery {
+	isStalled := time.Since(d.waitingSince) > searchAfter && time.Since(d.listedAt) > rosterPeriod
+	pause := searchEvery << min(d.triesInVain/triesPerDoubling, maxSearchDoublings)
+	if !isStalled || len(d.relays) == 0 || time.Since(d.triedAt) < pause {
 		return "", false
 	}
 	d.tries++
+	d.triesInVain++
 	d.triedAt = time.Now()
 	return detourPrefix + d.relays[d.tries%len(d.relays)], true
+}
+
+// noteRefusal takes a sign that the group is in reach, and is only busy.
+func (d *detours) noteRefusal() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waitingSince = time.Time{}
 }
 
 // learn takes the address that won a lookup.
@@ -215,6 +235,7 @@ func (d *detours) learn(addr string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.waitingSince = time.Time{}
+	d.triesInVain = 0
 	d.inUse = ""
 	if isDetour(addr) {
 		d.inUse = addr

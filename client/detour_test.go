@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -160,4 +162,47 @@ func TestAListThatCameThroughARelayDropsNoRelayThatTheMembersNamed(t *testing.T)
 			t.Error(err)
 		}
 	})
+}
+
+// The member m0 gives no route for a minute, and neither does the relay m1.
+func TestLateLookupsOpenFewTunnelsAndNoneIfTheLeaderIsOnlyBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		refuses, sendsRosters bool
+		mostTunnels           int64
+	}{
+		"an outage":  {mostTunnels: 45},
+		"refusals":   {refuses: true},
+		"long waits": {sendsRosters: true},
+	} {
+		simulate(t, func(t *testing.T) {
+			var tunnels atomic.Int64
+			r := routerThrough(2, func(q *http.Request) (*http.Response, error) {
+				if q.URL.Host == "m1:1" {
+					tunnels.Add(1)
+					return nil, errors.New("there is no leader")
+				}
+				if !c.refuses {
+					return answerAfter(q, time.Hour, "")
+				}
+				answer, err := answerAfter(q, time.Millisecond, "")
+				if err == nil {
+					answer.StatusCode = http.StatusTooManyRequests
+				}
+				return answer, err
+			})
+			r.seeds = r.seeds[:1]
+			r.detours.hear("m1%3A1")
+			for range 10 {
+				if c.sendsRosters {
+					r.detours.hearListed([]string{"m1:1"})
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+				_, _ = r.fetch(ctx, routeQuery{key: []byte("k")})
+				cancel()
+			}
+			if tunnels.Load() > c.mostTunnels {
+				t.Errorf("%s caused %d tunnels", name, tunnels.Load())
+			}
+		})
+	}
 }

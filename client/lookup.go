@@ -227,6 +227,7 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 			if errors.Is(result.err, fastlane.ErrBusy) {
 				// Every way ends at the same leader, and the first is the cheapest for it.
 				pause = fastlane.RetryAfter
+				r.detours.noteRefusal()
 				if result.addr == r.lookupOrder.namedLeader() {
 					turn = max(slices.Index(order, result.addr), 0)
 				}

@@ -1,0 +1,53 @@
+package pdapi_test
+
+import (
+	"path"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestMutantsOfTheGuardsAgainstStormsAreCaught(t *testing.T) {
+	const (
+		lookups   = "internal/api/pdapi/forwardlookups.go"
+		tags      = "client/fastlane/relayedlookup.go"
+		detours   = "client/detour.go"
+		endorsers = "internal/revocation/endorse.go"
+	)
+	for name, m := range map[string]struct{ run, file, old, new, says string }{
+		"frames are not merged": {"TestAFleetsLookups", lookups,
+			"keys > maxForwardedKeys", "keys > 1", "dials and"},
+		"departed callers are forwarded": {"TestAFleetsLookups", lookups,
+			"if next.HasLeft() {", "if false {", "the leader got"},
+		"a relay calls for each lookup": {"TestARelayMerges", lookups,
+			"Add(gap - saved)", "Add(-saved)", "calls brought"},
+		"one identity fills the common connection": {"TestAFleetShares",
+			"internal/api/pdapi/forwardconns.go",
+			"c.common[caller] == commonCalls", "false", "the common one"},
+		"a tag is not checked": {"TestARelayCanPassOn", tags,
+			"!hmac.Equal(tag, tagged[len(routes):])", "tag == nil", "sent nothing"},
+		"a ticket has no nonce": {"TestARelayCanPassOn", tags,
+			"rand.Read(ticket[8:])", "rand.Read(nil)", "an earlier answer"},
+		"a tag leaves the routes out": {"TestARelayCanPassOn", tags,
+			"mac.Write(routes)", "", "changed routes"},
+		"a tag has no key": {"TestARelayCanPassOn", tags,
+			"sha256.New, key)", "sha256.New, key[:0])", "its own tag"},
+		"tunnels have no backoff": {"TestLateLookupsOpen", detours,
+			"d.triesInVain++", "", "an outage caused"},
+		"a busy leader draws tunnels": {"TestLateLookupsOpen", detours,
+			"d.listedAt = time.Now()", "", "long waits caused"},
+		"a refusal draws tunnels": {"TestLateLookupsOpen", "client/lookup.go",
+			"r.detours.noteRefusal()", "", "refusals caused"},
+		"searches for endorsers have no budget": {"TestAFleetsEndorsements", endorsers,
+			"!e.searches.Allow()", "false", "gateways cost"},
+		"a backlog moves the lead": {"TestALeaderWithABacklog",
+			"internal/consensus/linkmap/judge.go",
+			"m.group.HasBacklog", "false", "a load that follows"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}
+			pkg := "github.com/ledgerline/meridian/" + path.Dir(m.file)
+			mutant.Caught(t, pkg, m.run, m.says, edit)
+		})
+	}
+}
