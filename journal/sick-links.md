@@ -7,7 +7,7 @@ member would serve them clearly better. When the leader's link gains 20 ms, the 
 is 0.7 ms instead of 81 ms, but a leader whose link is capped needed [a later
 remedy](lagging-leaders.md).
 
-[runs/sick-links.md](runs/sick-links.md) has the measurements.
+[runs/sick-links.md](runs/sick-links.md) has the measurements. The guard against useless moves [has been replaced](bugs/bouncing-leader.md).
 
 ## The problem
 

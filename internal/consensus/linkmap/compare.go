@@ -25,7 +25,7 @@ const (
 	minGain        = 1.0 / 3
 )
 
-// costFunc is linkCost or excessCost.
+// costFunc is linkCost, excessCost or silenceCost.
 type costFunc func(quorum.Link) time.Duration
 
 // linkCost is how long a frontend expects to wait for one member.
@@ -43,6 +43,14 @@ func linkCost(l quorum.Link) time.Duration {
 // excessCost is linkCost less the link's usual round trip. A healthy link costs nothing, however
 // long it is.
 func excessCost(l quorum.Link) time.Duration { return linkCost(l) - min(l.Usual, linkCost(l)) }
+
+// silenceCost counts only links that do not answer at all, however slow the others are.
+func silenceCost(l quorum.Link) time.Duration {
+	if l.RoundTrip == 0 || l.Silent > max(2*l.RoundTrip, unreachable) {
+		return unreachable
+	}
+	return 0
+}
 
 // checkCost is how long a frontend would wait for a quorum check if a given member led: for that
 // member, and for the nearest majority.
@@ -128,6 +136,8 @@ type comparison struct {
 	// clearly worse off.
 	gain, loss float64
 	gainers    []*frontend
+	// mostGained is the time that the frontend with the most to gain would save.
+	mostGained time.Duration
 }
 
 // better says that the handover is worth making. At least two frontends must gain. One alone may
@@ -150,6 +160,7 @@ func (m *Map) compare(
 		clear := max(margin, max(before, after)/4)
 		if before-after > clear && v.Frontend != from {
 			c.gain += v.weight
+			c.mostGained = max(c.mostGained, before-after)
 			c.gainers = append(c.gainers, v.frontend)
 		} else if after-before > clear {
 			c.loss += v.weight

@@ -18,8 +18,8 @@
 //
 // The comparison is between members, so noise that all of them share causes no handover. What it
 // cannot see is a cost that comes with leading, such as a leader's extra work: under that, every
-// leader would look worse than its followers. So if another member looks better again within 3 s of
-// a handover, the next handover quadruples the margin by which a member must be better. Besides, a
+// leader would look worse than its followers. So unless the old leader stays slow after a handover,
+// the next handover needs a far larger gain, or one that lasts far longer (backoff.go). Besides, a
 // leaky bucket bounds the rate of handovers, whatever their cause. And a leader that knows of such
 // a cost, because handshakes or lookups are waiting for it, asks for a wide margin from the start.
 //

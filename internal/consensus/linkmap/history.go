@@ -22,10 +22,12 @@ type Handover struct {
 	// To is empty if any member will do.
 	To     string `json:"to,omitempty"`
 	Reason string `json:"reason"`
-	// Automatic says that the leader decided by itself. Margin is then the one that its successor
-	// keeps.
-	Automatic bool          `json:"automatic,omitempty"`
-	Margin    time.Duration `json:"margin,omitempty"`
+	// Automatic says that the leader decided by itself. The Backoff is then the one that its
+	// successor keeps.
+	Automatic bool `json:"automatic,omitempty"`
+	Backoff
+	// Slow names the leader, if it hands over because it serves badly.
+	Slow string `json:"slow,omitempty"`
 	// Age is how long ago it was made.
 	Age time.Duration `json:"age,omitempty"`
 }

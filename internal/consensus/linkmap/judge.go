@@ -18,6 +18,10 @@ const (
 	// Below minLoad timestamps a second, the group counts as idle, and no member is judged better
 	// than the leader.
 	minLoad = 20
+	// Below busyLoad, few gateways or none would gain, since 1,000 storage nodes take 100
+	// timestamps a second. A handover must then gain quietMargin.
+	busyLoad    = 300
+	quietMargin = 15 * time.Millisecond
 
 	// A member takes over once it has enoughEvidence, which is measured in time. Its evidence grows
 	// in real time while it is better than the leader. It shrinks at a quarter of that rate while
@@ -32,11 +36,7 @@ const (
 	// of leader are still arriving.
 	settleTime = 400 * time.Millisecond
 
-	// A handover has helped if no member then looks better for helpedAfter without a break. After
-	// forgivenAfter without a break, a margin that was raised goes back to baseMargin. Otherwise it
-	// halves every marginHalfLife.
-	helpedAfter    = 3 * time.Second
-	forgivenAfter  = 10 * time.Second
+	// A backoff that was raised (backoff.go) halves every marginHalfLife.
 	marginHalfLife = 10 * time.Minute
 
 	// Each automatic handover adds handoverCost to a leaky bucket that drains in real time, and
@@ -58,6 +58,8 @@ type Group struct {
 	PreferredZones zone.Order
 	// HasBacklog says that handshakes or lookups have lately had to wait at this member.
 	HasBacklog bool
+	// IsSettling says that this member is a new leader, and still busy taking placement over.
+	IsSettling bool
 }
 
 // decaying is a duration that halves every marginHalfLife.
@@ -67,10 +69,11 @@ func (f decaying) at(now time.Duration) time.Duration {
 	return f.value >> ((now - f.setAt) / marginHalfLife)
 }
 
-// judge is the hysteresis on handovers. Every member updates the first three fields from the
+// judge is the hysteresis on handovers. Every member updates its first group of fields from the
 // handovers that are announced, so that a new leader goes on where the last one stopped.
 type judge struct {
-	margin decaying
+	margin, patience decaying
+	probation        probation
 	// returnAfter is by the name of a preferred member.
 	returnAfter map[string]decaying
 	// handoversPaidAt is when the bucket will be empty.
@@ -83,10 +86,6 @@ type judge struct {
 // thisTerm is what the leader has seen in its own term.
 type thisTerm struct {
 	candidates map[string]candidate
-	// calm is for how long no member has looked better. helped says that it has once reached
-	// helpedAfter.
-	calm   time.Duration
-	helped bool
 	// wellFor is for how long each preferred member has been fit to lead.
 	wellFor map[string]time.Duration
 }
@@ -110,7 +109,11 @@ func (m *Map) Review(now time.Duration) (Handover, bool) {
 	step := min(now-j.reviewedAt, IdleEvery)
 	j.reviewedAt = now
 	leader, known := m.group.Members.named(m.group.Leader)
-	if !known || leader.Name != m.group.Self || now-m.history.changedAt < settleTime {
+	if !known {
+		return Handover{}, false
+	}
+	m.watchProbation(now, step, leader)
+	if leader.Name != m.group.Self || now-m.history.changedAt < settleTime {
 		return Handover{}, false
 	}
 	weighted, load := m.weighFrontends(now, leader.Addr)
@@ -118,18 +121,23 @@ func (m *Map) Review(now time.Duration) (Handover, bool) {
 	if load >= minLoad {
 		// If this member has paused, the length of the pause must not count as evidence.
 		step = min(step, BusyEvery*5/4)
-		handover = m.betterMember(now, step, leader, weighted)
-	} else {
-		j.noteCalm(step, true)
+		leastGain := baseMargin
+		if load < busyLoad {
+			leastGain = quietMargin
+		}
+		if m.group.HasBacklog {
+			leastGain = busyMargin
+		}
+		handover = m.betterMember(now, step, leader, weighted, leastGain)
 	}
 	if handover.To == "" {
 		handover = m.preferredMember(now, step, leader)
+		handover.Backoff = j.backoff(now)
 	}
 	if handover.To == "" || j.handoversPaidAt-now > maxHandoverDebt {
 		return Handover{}, false
 	}
 	handover.Automatic = true
-	handover.Margin = max(handover.Margin, j.margin.at(now))
 	j.thisTerm.candidates = nil
 	j.thisTerm.wellFor = nil
 	return m.Announce(now, handover), true
@@ -144,44 +152,44 @@ func (m *Map) canLead(now time.Duration, member Member) bool {
 	return m.checkCost(f, member.Addr, linkCost) < unreachable
 }
 
-// candidate is the leader's record of another member.
-type candidate struct {
-	evidence time.Duration
+// candidate is the leader's record of another member: whether that is so much better that it should
+// take over at once, and whether it is better at all.
+type candidate struct{ urgently, atAll evidence }
+
+// evidence adds up the comparisons of one member with the leader.
+type evidence struct {
+	betterFor time.Duration
 	// worse is the fraction of the last few seconds for which it was worse than the leader.
 	worse float64
 }
 
-// note adds a step of time to the record, and says whether the member should take over.
-func (c *candidate) note(step time.Duration, better, worse bool) (convinced bool) {
+// note adds a step of time, and says whether the member should take over.
+func (e *evidence) note(step, patience time.Duration, better, worse bool) (convinced bool) {
 	share := float64(step) / float64(worseMemory)
-	c.worse -= share * c.worse
+	e.worse -= share * e.worse
 	switch {
 	case better:
-		c.evidence += step
+		e.betterFor += step
 	case worse:
-		c.evidence = max(c.evidence-2*step, 0)
-		c.worse += share
+		e.betterFor = max(e.betterFor-2*step, 0)
+		e.worse += share
 	default:
-		c.evidence = max(c.evidence-step/4, 0)
+		e.betterFor = max(e.betterFor-step/4, 0)
 	}
-	needed := enoughEvidence + time.Duration(c.worse*float64(evidenceIfWorse))
-	c.evidence = min(c.evidence, needed)
+	needed := patience + enoughEvidence + time.Duration(e.worse*float64(evidenceIfWorse))
+	e.betterFor = min(e.betterFor, needed)
 	// Reports come a little early or late, and the last must not be missed by a hair.
-	return better && c.evidence >= needed-BusyEvery/4
+	return better && e.betterFor >= needed-BusyEvery/4
 }
 
 // betterMember adds a step of time to each member's evidence. It returns a handover to the best
 // member that has enough, or one with an empty To.
 func (m *Map) betterMember(
-	now, step time.Duration, leader Member, weighted []weightedFrontend,
+	now, step time.Duration, leader Member, weighted []weightedFrontend, leastGain time.Duration,
 ) (best Handover) {
 	j := &m.judge
-	margin := max(j.margin.at(now), baseMargin)
-	if m.group.HasBacklog {
-		margin = max(margin, busyMargin)
-	}
+	backoff := m.backoffInForce(now)
 	candidates := map[string]candidate{}
-	calm := true
 	var bestGain float64
 	// No member is chosen while one that the operator prefers to it is better than the leader too.
 	worstRank := math.MaxInt
@@ -189,32 +197,33 @@ func (m *Map) betterMember(
 		if member == leader || !m.canLead(now, member) {
 			continue
 		}
-		c := m.compareWithLeader(weighted, leader, member, margin)
+		c := m.compareWithLeader(weighted, leader, member, leastGain)
 		reason, lostGateways := m.lostGateways(leader, member)
-		calm = calm && !lostGateways &&
-			!m.compareWithLeader(weighted, leader, member, baseMargin).better()
-		better := c.better() || (lostGateways && j.margin.at(now) <= baseMargin && !c.worse())
+		better := c.better() || (lostGateways && !c.worse())
+		isCutOff := m.compare(weighted, leader.Addr, member.Addr, leastGain, silenceCost).better()
+		isUrgent := isCutOff ||
+			m.compareWithLeader(weighted, leader, member, backoff.Margin).better()
+
 		record := j.thisTerm.candidates[member.Name]
-		convinced := record.note(step, better, c.worse())
+		isDue := record.urgently.note(step, 0, better && isUrgent, c.worse())
+		hasWaited := record.atAll.note(step, backoff.Patience, better, c.worse())
 		candidates[member.Name] = record
-		if better {
+		isOutranked := m.group.rank(member) > worstRank
+		if better && (isUrgent || hasWaited || backoff.Patience == 0) {
 			worstRank = min(worstRank, m.group.rank(member))
 		}
 		gainsLess := best.To != "" && c.gain-c.loss <= bestGain
-		if !convinced || gainsLess || m.group.rank(member) > worstRank {
+		if !(isDue || hasWaited) || gainsLess || isOutranked {
 			continue
 		}
 		if c.better() {
 			reason = c.explain(leader, member, len(weighted))
 		}
-		best = Handover{To: member.Name, Reason: reason}
+		best = Handover{To: member.Name, Reason: reason, Slow: leader.Name}
+		best.Backoff = j.backoff(now).raised(c.mostGained)
 		bestGain = c.gain - c.loss
 	}
 	j.thisTerm.candidates = candidates
-	j.noteCalm(step, calm)
-	if best.To != "" && !j.thisTerm.helped && m.history.wasAutomatic() {
-		best.Margin = min(4*max(j.margin.at(now), baseMargin), 2*unreachable)
-	}
 	return best
 }
 
@@ -248,25 +257,4 @@ func (m *Map) lostGateways(leader, member Member) (reason string, lost bool) {
 	return fmt.Sprintf(
 		"the gateways on %d of %d hosts had gone silent to %s, while %s heard %d hosts",
 		silent, silent+here.Gateways.Heard, leader.Name, member.Name, there.Gateways.Heard), true
-}
-
-func (j *judge) noteCalm(step time.Duration, calm bool) {
-	t := &j.thisTerm
-	t.calm += step
-	if !calm {
-		t.calm = 0
-	}
-	t.helped = t.helped || t.calm >= helpedAfter
-	if t.calm >= forgivenAfter {
-		j.margin = decaying{}
-	}
-}
-
-// adopt takes a handover that this member or another has announced.
-func (m *Map) adopt(now time.Duration, handover Handover) {
-	isNew := m.history.adopt(now, handover)
-	if isNew && handover.Automatic {
-		m.judge.margin = decaying{handover.Margin, now}
-		m.judge.handoversPaidAt = max(m.judge.handoversPaidAt, now) + handoverCost
-	}
 }

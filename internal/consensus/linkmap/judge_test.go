@@ -263,7 +263,7 @@ func TestOneLiarNeitherCausesNorBlocksAMove(t *testing.T) {
 				Fence:     w.group.Fence,
 				Serial:    1,
 				Automatic: true,
-				Margin:    time.Hour,
+				Backoff:   Backoff{Margin: time.Hour, Patience: time.Hour},
 			}
 			for i := range r.Links {
 				r.Links[i].RoundTrip = near

@@ -21,6 +21,8 @@ type links struct {
 	linkmap.Map
 	// moving is set while a handover that the map has asked for is under way.
 	moving atomic.Bool
+	// settling is from SetSettling.
+	settling atomic.Bool
 }
 
 func (v *published) group() linkmap.Group {
@@ -53,6 +55,7 @@ func (m *Member) withLinks(f func(links *linkmap.Map, now leadership.Time)) {
 	t := m.time()
 	group := m.published.Load().group()
 	group.HasBacklog = m.hasBacklog()
+	group.IsSettling = m.links.settling.Load()
 	m.links.Observe(t.Now, group)
 	f(&m.links.Map, t)
 }
@@ -65,6 +68,9 @@ func (m *Member) hasBacklog() bool {
 		return time.Since(q.BacklogAt()) < backlogMemory
 	})
 }
+
+// SetSettling says whether this member is a new leader that is still busy taking placement over.
+func (m *Member) SetSettling(isSettling bool) { m.links.settling.Store(isSettling) }
 
 // TakeReport gives the link map a frontend's report on its links. own says that it comes from this
 // member's frontend. A leader then also checks whether another member would serve better.
