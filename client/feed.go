@@ -196,7 +196,7 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 	var polledAt time.Time
 	for q != nil && (q.IsPoll() || time.Since(polledAt) < feedQuiet) {
 		if err := f.ask(ctx, source, follower, q); err != nil {
-			f.sources.shun(source)
+			f.sources.leave(source, err)
 			return fmt.Errorf("%s: %w", source.addr, err)
 		}
 		if q.IsPoll() {

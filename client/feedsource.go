@@ -92,6 +92,15 @@ func (s *feedSources) choose() (feedSource, error) {
 	return best, nil
 }
 
+// leave does not shun a member that is only busy, or a fleet that starts would end up at the
+// leader. A relay might say so for ever.
+func (s *feedSources) leave(source feedSource, why error) {
+	s.current = ""
+	if source.mustProve || !errors.Is(why, routefeed.ErrBusy) {
+		s.shun(source)
+	}
+}
+
 func (s *feedSources) shun(source feedSource) {
 	length := min(max(2*s.shunned[source.addr].length, minShunTime), maxShunTime)
 	shunned := map[string]shunning{}

@@ -24,6 +24,26 @@ replay. So the leader dates each edition with one, and a gateway demands a date 
 The feed is off by default, because a program that touches ten keys should not load 120 MB. Starting it after some number of misses was weighed and left: memory would then
 jump at a moment that nobody chose.
 
+## Pages must yield to the network too
+
+The work gate sees only the processors. We had taken that for enough. But on a loopback that `tc` limited to 400 Mbit/s, with a queue of 500 ms, 80 gateways that loaded 60,000
+routes each made every timestamp wait behind the pages. So a server now times a timestamp through its own frontend every 10 ms, and slows its pages when that is late.
+These runs were on three cores of a busy machine, with a steady p99 of 2.5 to 6.8 ms. The first two builds alternated.
+
+| limit on pages | timestamps' p50, ms | p99, ms | all loaded after, s | elections |
+|---|---|---|---|---|
+| none | 250 | 528 | 2.9 | 0 |
+| none | 133 | 260 | 2.9 | 0 |
+| none | 145 | 252 | 2.9 | 0 |
+| by delay, from 100 MB/s | 0.4 | 193 | 5.4 | 1 |
+| by delay, from 100 MB/s | 0.8 | 102 | 4.7 | 0 |
+| by delay, from 100 MB/s | 0.5 | 109 | 4.6 | 0 |
+| by delay, from 16 MB/s, growing faster | 0.4 | 21 | 3.9 | 0 |
+| by delay, from 16 MB/s, growing faster | 0.4 | 32 | 4.0 | 0 |
+| by delay, from 16 MB/s, growing faster | 0.5 | 49 | 4.3 | 0 |
+
+That is still 7 to 9 times the steady p99. On a simulated link of 100 Mbit/s, one answer of 128 KiB is late by itself, and pages get only a fifth of the link.
+
 ## What is still open
 
 - The feed lags by up to 0.7 s, so it is no evidence for [a route check](bugs/former-replica.md).

@@ -109,6 +109,13 @@ type Counts struct{ Started, Refused, Abandoned uint64 }
 // New returns a gate whose work may keep so many cores busy.
 func New(cores float64) *Gate { return &Gate{cores: cores} }
 
+// SetCores changes the budget of a gate that New has made.
+func (g *Gate) SetCores(cores float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.cores = cores
+}
+
 // Submit starts a job now or later, unless it returns a BusyError. It estimates the wait.
 func (g *Gate) Submit(work Work, job Job) (wait time.Duration, err error) {
 	mayStart := true

@@ -53,6 +53,8 @@ type Config struct {
 	Cluster func() uint64
 	Members func() []string
 	Leader  func() string
+	// Probe takes a timestamp through this process's frontend, unless ctx ends first.
+	Probe func(ctx context.Context)
 	// These are nil in a relay. Self returns the member's address, and Lead fails unless it leads.
 	Self func() string
 	Lead func(ctx context.Context, from *routefeed.Table) (Press, error)
@@ -61,8 +63,9 @@ type Config struct {
 // Server is safe for concurrent use.
 type Server struct {
 	Config
-	now     func() time.Duration
-	archive atomic.Pointer[routefeed.Archive]
+	now      func() time.Duration
+	archive  atomic.Pointer[routefeed.Archive]
+	throttle *throttle
 	// wake holds one signal at most, which says that somebody has polled.
 	wake chan struct{}
 
@@ -75,6 +78,7 @@ type Server struct {
 // New returns a Server, which the caller must Run.
 func New(config Config) *Server {
 	s := &Server{Config: config, now: config.Dialer.Machine.Now, wake: make(chan struct{}, 1)}
+	s.throttle = newThrottle()
 	s.archive.Store(new(routefeed.Archive))
 	return s
 }
@@ -98,6 +102,17 @@ type request struct {
 // Start implements workgate.Job.
 func (q *request) Start() { q.Answer(q.answer) }
 
+// throttled is a fetch that goes to the work gate once the throttle has let it through.
+type throttled struct {
+	server *Server
+	*request
+}
+
+func (t throttled) Start() {
+	t.server.throttle.wasUsed.Store(true)
+	t.server.submit(t.request)
+}
+
 // Serve has a request answered. It does not block, and keeps none of encoded.
 func (s *Server) Serve(from Caller, encoded []byte) {
 	parsed, err := routefeed.ParseRequest(encoded)
@@ -108,7 +123,9 @@ func (s *Server) Serve(from Caller, encoded []byte) {
 	q := &request{Caller: from, Request: parsed, arrivedAt: s.now()}
 	if !q.IsPoll() {
 		q.answer = s.archive.Load().Answer(q.Request)
-		s.submit(q)
+		if s.throttle.submit(q.Owner(), q.answer.Len(), throttled{s, q}) != nil {
+			q.Answer(routefeed.Busy())
+		}
 	} else if isReady := s.notePoll(q); isReady {
 		s.submit(q)
 	}
@@ -188,6 +205,7 @@ func (s *Server) Run(ctx context.Context) {
 		wanted, stop := context.WithCancel(ctx)
 		var supplying sync.WaitGroup
 		supplying.Go(func() { s.supply(wanted) })
+		supplying.Go(func() { s.throttle.run(wanted, s.Probe) })
 		for s.isWanted() && machine.Sleep(ctx, editionEvery) {
 			s.answerPolls()
 		}

@@ -44,7 +44,8 @@ func start(t *testing.T, gate *workgate.Gate) (*Server, *emptyPress) {
 	host := &machine.Machine{Now: func() time.Duration { return time.Since(began) }}
 	s := New(Config{
 		Dialer: port.Dialer{Machine: host}, Gate: gate, Leader: func() string { return "a:1" },
-		Lead: func(context.Context, *routefeed.Table) (Press, error) { return press, nil },
+		Probe: func(context.Context) {},
+		Lead:  func(context.Context, *routefeed.Table) (Press, error) { return press, nil },
 	})
 	go s.Run(t.Context())
 	return s, press

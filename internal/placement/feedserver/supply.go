@@ -3,6 +3,7 @@ package feedserver
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -28,7 +29,7 @@ const (
 	maxPause = 2 * time.Second
 	// leaderCheckEvery is how soon a new leader is noticed.
 	leaderCheckEvery = 50 * time.Millisecond
-	// detourTime is for how long another member is followed, before the leader is tried again.
+	// detourTime is for how long another member is followed, before the usual one is tried again.
 	detourTime = time.Minute
 )
 
@@ -39,10 +40,21 @@ type Press interface {
 	Next(ctx context.Context, pace func(worked time.Duration)) (routefeed.Edition, error)
 }
 
+// supplier keeps a Server's archive current.
+type supplier struct {
+	*Server
+	client *http.Client
+	// follower is nil until it is needed. It outlasts failures, so that no block is fetched twice.
+	follower *routefeed.Follower
+	// answer is the latest, and answers counts them.
+	answer  bytes.Buffer
+	answers int
+}
+
 // supply makes editions while this process leads, and otherwise copies them, until ctx ends.
 func (s *Server) supply(ctx context.Context) {
-	client := &http.Client{Transport: s.Dialer.HTTP()}
-	defer client.CloseIdleConnections()
+	supplier := &supplier{Server: s, client: &http.Client{Transport: s.Dialer.HTTP()}}
+	defer supplier.client.CloseIdleConnections()
 	for ctx.Err() == nil {
 		leader := s.Leader()
 		reign, end := context.WithCancel(ctx)
@@ -51,17 +63,19 @@ func (s *Server) supply(ctx context.Context) {
 			for machine.Sleep(reign, leaderCheckEvery) && s.Leader() == leader {
 			}
 		}()
-		s.supplyUnder(reign, client, leader)
+		supplier.supplyUnder(reign, leader)
 	}
 }
 
 // supplyUnder returns when ctx ends.
-func (s *Server) supplyUnder(ctx context.Context, client *http.Client, leader string) {
+func (s *supplier) supplyUnder(ctx context.Context, leader string) {
 	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxPause) {
 		before := s.archive.Load()
 		hasLed, err := s.lead(ctx)
-		if !hasLed {
-			err = s.followAny(ctx, client, leader)
+		if hasLed {
+			s.follower = nil
+		} else {
+			err = s.followAny(ctx, leader)
 		}
 		slog.Debug("the route feed is interrupted", "error", err)
 		if s.archive.Load() != before {
@@ -102,41 +116,46 @@ func (s *Server) pay(ctx context.Context, worked time.Duration) {
 	_ = s.Gate.Await(ctx, workgate.Work{Class: workgate.RouteChanges, Owner: self, Cost: worked})
 }
 
-// followAny goes through another member if the leader gives nothing, as over a cut link. That
-// member may be following this one, and then it soon declines.
-func (s *Server) followAny(ctx context.Context, client *http.Client, leader string) error {
-	direct := &source{Server: s, client: client, addr: leader}
-	err := direct.follow(ctx)
+// followAny has a member follow the leader, and a relay a follower, since there may be dozens of
+// relays. If that gives no answer, as over a cut link, it goes through another member for a while.
+// That member may be following this one, and then it soon declines.
+func (s *supplier) followAny(ctx context.Context, leader string) error {
+	isMember := s.Self != nil
 	others := slices.DeleteFunc(slices.Clone(s.Members()), func(addr string) bool {
-		return addr == leader || (s.Self != nil && addr == s.Self())
+		return addr == leader || (isMember && addr == s.Self())
 	})
-	if direct.hasAnswered || len(others) == 0 {
+	if len(others) == 0 {
+		return s.follow(ctx, leader)
+	}
+	usual := leader
+	detour := others[rand.IntN(len(others))]
+	if !isMember {
+		usual, detour = detour, usual
+	}
+	answersBefore := s.answers
+	if err := s.follow(ctx, usual); s.answers > answersBefore {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, detourTime)
 	defer cancel()
-	detour := &source{Server: s, client: client, addr: others[rand.IntN(len(others))]}
-	return detour.follow(ctx)
+	return s.follow(ctx, detour)
 }
 
-// source is a member from which editions are copied.
-type source struct {
-	*Server
-	client      *http.Client
-	addr        string
-	hasAnswered bool
-	answer      bytes.Buffer
-}
-
-// follow publishes each edition once it has all of it, until that fails.
-func (s *source) follow(ctx context.Context) error {
-	follower := routefeed.NewFollower(s.Cluster(), s.verify, math.MaxInt)
-	follower.StartFrom(s.archive.Load().Latest())
+// follow publishes each of a member's editions once it has all of it, until that fails.
+func (s *supplier) follow(ctx context.Context, addr string) error {
+	if s.Cluster() == 0 {
+		return errors.New("this process does not know its cluster yet")
+	}
+	if s.follower == nil {
+		s.follower = routefeed.NewFollower(s.Cluster(), s.verify, math.MaxInt)
+		s.follower.StartFrom(s.archive.Load().Latest())
+	}
+	follower := s.follower
 	// Any date will do at first. It is the gateways that need a new one, and they check.
 	var date timestamp.Timestamp
 	for {
 		for q := follower.Poll(date); q != nil; q = follower.Fetch() {
-			if err := s.call(ctx, q); err != nil {
+			if err := s.call(ctx, addr, q); err != nil {
 				return err
 			}
 			began := s.now()
@@ -162,11 +181,11 @@ func (s *Server) verify(signed []byte) ([]byte, error) {
 }
 
 // call fills s.answer.
-func (s *source) call(ctx context.Context, q *routefeed.Request) error {
+func (s *supplier) call(ctx context.Context, addr string, q *routefeed.Request) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	body := bytes.NewReader(q.Encode())
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.addr+path, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, body)
 	if err != nil {
 		return err
 	}
@@ -177,12 +196,12 @@ func (s *source) call(ctx context.Context, q *routefeed.Request) error {
 	defer response.Body.Close()
 	s.answer.Reset()
 	_, err = s.answer.ReadFrom(http.MaxBytesReader(nil, response.Body, maxAnswerBytes))
-	if err != nil || !s.Dialer.Machine.Hears(s.addr) {
-		return fmt.Errorf("no answer from %s: %v", s.addr, err)
+	if err != nil || !s.Dialer.Machine.Hears(addr) {
+		return fmt.Errorf("no answer from %s: %v", addr, err)
 	}
-	s.hasAnswered = true
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s serves no route feed: %s", s.addr, response.Status)
+		return fmt.Errorf("%s serves no route feed: %s", addr, response.Status)
 	}
+	s.answers++
 	return nil
 }
