@@ -53,6 +53,9 @@ type node struct {
 	pacedTransfers int
 	// unreviewed is how many of its ranges are still to be reviewed after a change of the node.
 	unreviewed int
+	// sharesReview means that every node's ranges are being reviewed. Each range is then left to
+	// the node of its first replica.
+	sharesReview bool
 
 	// meanLoad is what its load is compared with. See surveyMeanLoads.
 	meanLoad float64
@@ -220,6 +223,7 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 	if relabelled || n.surveyedState != n.State || (troubleChanged && !firstHeartbeat) {
 		n.surveyedState = n.State
 		n.unreviewed = n.Totals.Replicas
+		n.sharesReview = false
 		return true
 	}
 	return troubleChanged
@@ -281,5 +285,6 @@ func (t *nodeTable) countSilence(now time.Duration) (changed bool) {
 func (t *nodeTable) reviewAllRanges() {
 	for _, n := range t.all {
 		n.unreviewed = n.Totals.Replicas
+		n.sharesReview = true
 	}
 }

@@ -237,12 +237,20 @@ func (p *Planner) reviewReported() {
 // leaves the node meanwhile, the range map fills the hole with the list's last entry, so in this
 // direction a range may be reviewed twice, but none is missed.
 func (p *Planner) reviewChangedNodes() {
-	left := maxReviews
+	// Passing over this many ranges counts as one review.
+	const passesPerReview = 8
+	left := maxReviews * passesPerReview
 	for _, n := range p.nodes.all {
 		n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
-		for ; n.unreviewed > 0 && left > 0; left-- {
+		for n.unreviewed > 0 && left > 0 {
 			n.unreviewed--
-			p.review(p.ranges.RangeOn(n.Node, n.unreviewed).ID, false)
+			r := p.ranges.RangeOn(n.Node, n.unreviewed)
+			if n.sharesReview && r.Replicas[0].Node != n.ID {
+				left--
+			} else {
+				left -= passesPerReview
+				p.review(r.ID, false)
+			}
 			if p.mayPause() {
 				n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
 			}
