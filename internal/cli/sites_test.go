@@ -15,10 +15,10 @@ type sites struct {
 	*cluster.Cluster
 }
 
-func startSites(t *testing.T, zones cluster.Zones) sites {
+func startSites(t *testing.T, zones cluster.Zones, members, stores int) sites {
 	t.Parallel()
 	c := labtest.New(t, cluster.Config{
-		Members: len(zones), Stores: 2 * len(zones), Ranges: 30, Zones: zones,
+		Members: members, Stores: stores, Ranges: 30, Zones: zones,
 	})
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	s := sites{shellFor(t, c), c}
@@ -66,7 +66,7 @@ func (s sites) awaitShares(want string) {
 }
 
 func TestTwoNearZonesAndAFarOne(t *testing.T) {
-	s := startSites(t, cluster.TwoNearOneFar)
+	s := startSites(t, cluster.TwoNearOneFar, 5, 8)
 	const rule = "rule set default --zones east=2,west=2,far=1 "
 	s.until(exitRefused, "rule set default --zones east=2,wset=2,far=1",
 		"zone wset, which no storage node has: their labels have east, far, west")
@@ -88,11 +88,11 @@ func TestTwoNearZonesAndAFarOne(t *testing.T) {
 
 	s.startEast()
 	s.awaitShares("east=2* far=1 west=2")
-	s.shows("status --strict", `^east +a,d +4 .* yes`)
+	s.shows("status --strict", `^east +a,d +3 .* yes`)
 }
 
 func TestThreeEqualZones(t *testing.T) {
-	s := startSites(t, cluster.ThreeZones)
+	s := startSites(t, cluster.ThreeZones, 3, 6)
 	s.shows("status --strict", "can still lose: .*any 1 zone")
 	s.until(exitBadInput, "maintenance start --zone eats", "zones east, north and west")
 	s.shows("maintenance start --zone East", "has begun")
