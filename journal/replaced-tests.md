@@ -991,6 +991,7 @@ The same then happened to the ban check's probes and to lists of unchanged range
 The two tests `TestEveryRangeOfADeadZone...` end every wait by a change of the settings, which now includes `zone_wait`. What they assert is unchanged.
 `TestAmbiguousListsAndLabelsAreRefused` no longer expects `--require zone=east,zone=west` to be refused, since that now allows both zones.
 `TestARuleAllowsSeveralValuesOfALabel` checks that meaning. In the transcript `rules`, a transfer of leadership now comes before two copies, and not after.
+In `silent-rack`, one leader ends on another node.
 No change in this section has had a second reading.
 
 ## The wait of a recovery

@@ -22,3 +22,22 @@ Three things that I had not foreseen:
 - **A rule could not be changed during the outage,** because the dead zone had too few nodes for its count. A change of leaders alone now skips that check.
 - **Every node of the leading zone counted as hot,** so none could relieve another. With such a rule, a node is compared with its own zone.
 - **A dead node looks fit for 15 s,** and would be offered the lead back. One that is overdue now ranks last.
+
+## Should the nodes' elections know the order?
+
+Yes. The planner alone is too slow, even in the simulator, whose reports cost nothing and whose elections pick at random. This is one run of 501 nodes and 4 million
+ranges in three zones, with `--leader-zones z1,z2`, reports up to 100 ms late, and simulated time. It ran on "planner: review each range once after a change of rules".
+
+| seconds after z1 dies | leaders in the barred zone |
+|---|---|
+| 15 | 1,494,777 |
+| 30 | 853,694 |
+| 60 | 0 |
+
+So the heartbeat's answer carries the order, and the one voter that campaigns at once is chosen from the best live zone. In a test of three nodes, no leader then goes
+far away. A far replica still wins if its log is the longest, or if a cut-off node hands over to it, and the planner corrects that. Two other ways stayed on paper. A priority in each
+range's descriptor would cost 4 million Raft writes for each change of a rule. Refusing votes to barred zones could stop a range.
+
+In the same run, a new rule left 80,798 leaders in the barred zone after 90 s, because each range was reviewed once for each replica. With one review it left none, and 210,741 after 60 s.
+
+`TestRandomZoneScenarios` passed on 750 fresh seeds, from 50,000 and 77,000, and `TestRandomScenarios` on 500. The simulator has no copies to lagging voters.
