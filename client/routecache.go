@@ -88,7 +88,7 @@ func (c *routeCache) maxTableBytes() int { return c.maxBytes - c.maxBytes/8 }
 // find returns the route that holds key, or nil.
 func (c *routeCache) find(key []byte) *Route {
 	c.mu.RLock()
-	route, outdates := c.choose(key)
+	route, outdates := c.choose(key, c.inWantedTable(key))
 	c.mu.RUnlock()
 	if !outdates {
 		return route
@@ -96,7 +96,7 @@ func (c *routeCache) find(key []byte) *Route {
 	// The table may lose this route again, and the entries that it has overtaken must not return.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	route, outdates = c.choose(key)
+	route, outdates = c.choose(key, c.inWantedTable(key))
 	if outdates {
 		for _, old := range c.overlapping(route.span()) {
 			c.entries.Set(&cacheEntry{old.Span, nil, old.floor, old.poll})
@@ -105,14 +105,14 @@ func (c *routeCache) find(key []byte) *Route {
 	return route
 }
 
-// choose also says whether the route is the table's, and outdates that of some entry. The lock must
-// be held, as for all the methods that do not take it.
-func (c *routeCache) choose(key []byte) (_ *Route, outdates bool) {
+// choose decides between the table's route to key, which may be nil, and an entry's. It also says
+// whether the table's wins and outdates some entry's. The lock must be held, as for all the methods
+// that do not take it.
+func (c *routeCache) choose(key []byte, paged *Route) (_ *Route, outdates bool) {
 	var entered *Route
 	if entry := c.entryAt(key); entry != nil {
 		entered = entry.route
 	}
-	paged := c.inTable(key)
 	if paged == nil {
 		return entered, false
 	}
@@ -125,9 +125,16 @@ func (c *routeCache) choose(key []byte) (_ *Route, outdates bool) {
 	return paged, outdates
 }
 
+func (c *routeCache) inWantedTable(key []byte) *Route {
+	if !c.wanted.Has(key) {
+		return nil
+	}
+	return c.inTable(key)
+}
+
 // inTable returns a new Route, or nil.
 func (c *routeCache) inTable(key []byte) *Route {
-	if c.table == nil || c.wholePoll < c.neededPoll || !c.wanted.Has(key) {
+	if c.table == nil || c.wholePoll < c.neededPoll {
 		return nil
 	}
 	paged := routefeed.Route{Replicas: make([]routefeed.Replica, 0, 4)}
@@ -260,7 +267,7 @@ func (c *routeCache) memoryBytes() int {
 func (c *routeCache) forget(route *Route) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if current, _ := c.choose(route.Start); route.isSameAnswerAs(current) {
+	if current, _ := c.choose(route.Start, c.inTable(route.Start)); route.isSameAnswerAs(current) {
 		c.enter(&cacheEntry{route.span(), nil, route.epoch(), c.poll})
 	} else if entry := c.entryAt(route.Start); entry != nil && route.isSameAnswerAs(entry.route) {
 		// The table has something newer for the first of its keys, but perhaps not for all.
@@ -272,7 +279,7 @@ func (c *routeCache) forget(route *Route) {
 func (c *routeCache) noteLeader(route *Route, node uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	current, _ := c.choose(route.Start)
+	current, _ := c.choose(route.Start, c.inTable(route.Start))
 	if current == nil || current.Range != route.Range || current.epoch() != route.epoch() {
 		return
 	}

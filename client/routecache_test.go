@@ -216,3 +216,13 @@ func TestAFalseRouteOfTheFeedGivesWayToALookupOnceForgotten(t *testing.T) {
 		t.Fatalf("the false route's epoch still hides the table: %+v", got)
 	}
 }
+
+func TestARouteThatBeginsBeforeTheFedSpanCanBeForgotten(t *testing.T) {
+	key := []byte("c")
+	w := newCacheWorld(t, math.MaxInt, math.MaxInt, Span{Start: key})
+	w.feed()
+	w.cache.forget(w.cache.find(key))
+	if got := w.cache.find(key); got != nil {
+		t.Fatalf("the forgotten route is back as %+v", got)
+	}
+}
