@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"iter"
+)
 
 // Oracle is a source of timestamps. *Client is one, and package fake has another for tests. A
 // gateway that takes an Oracle can be tested without a cluster. Client documents the methods.
@@ -15,7 +18,9 @@ type Oracle interface {
 // documents the methods.
 type Locator interface {
 	Locate(ctx context.Context, key []byte) (*Route, error)
+	Scan(ctx context.Context, start, end []byte) iter.Seq2[*Route, error]
 	Forget(route *Route)
+	NoteLeader(route *Route, node uint64)
 	Do(ctx context.Context, key []byte, send func(*Route) error) error
 }
 

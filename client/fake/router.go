@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ type Router struct {
 	// ranges cover all keys. A Route is replaced and never changed, because callers share it.
 	ranges []*client.Route
 	cache  []*client.Route
+	// noted has, for some cached routes, the copies that NoteLeader has made, the latest last.
+	noted map[*client.Route][]*client.Route
 	// nodes holds the ID of the storage node at each address.
 	nodes  map[string]uint64
 	lastID uint64
@@ -34,7 +37,7 @@ var _ client.Locator = (*Router)(nil)
 // NewRouter starts with one range for all keys, which has a replica at each address. The first
 // replica leads.
 func NewRouter(leader string, followers ...string) *Router {
-	r := &Router{nodes: map[string]uint64{}}
+	r := &Router{nodes: map[string]uint64{}, noted: map[*client.Route][]*client.Route{}}
 	all := &client.Route{Range: r.newID()}
 	all.Replicas = r.newReplicas(append([]string{leader}, followers...))
 	all.Epoch.Version = 1
@@ -48,6 +51,9 @@ func (r *Router) Locate(_ context.Context, key []byte) (*client.Route, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := indexOf(r.cache, key); i >= 0 {
+		if noted := r.noted[r.cache[i]]; len(noted) > 0 {
+			return noted[len(noted)-1], nil
+		}
 		return r.cache[i], nil
 	}
 	// Each lookup returns a copy, so that Forget can tell it from a later lookup's.
@@ -60,7 +66,36 @@ func (r *Router) Locate(_ context.Context, key []byte) (*client.Route, error) {
 func (r *Router) Forget(route *client.Route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.cache = slices.DeleteFunc(r.cache, func(cached *client.Route) bool { return cached == route })
+	r.cache = slices.DeleteFunc(r.cache, func(cached *client.Route) bool {
+		return cached == route || slices.Contains(r.noted[cached], route)
+	})
+}
+
+// NoteLeader is like client.Router.NoteLeader.
+func (r *Router) NoteLeader(route *client.Route, node uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := indexOf(r.cache, route.Start)
+	at := slices.IndexFunc(route.Replicas, func(r client.Replica) bool { return r.Node == node })
+	if i < 0 || at < 0 || r.cache[i].Range != route.Range || r.cache[i].Epoch != route.Epoch {
+		return
+	}
+	led := *route
+	led.Replicas = slices.Concat(led.Replicas[at:at+1], led.Replicas[:at], led.Replicas[at+1:])
+	r.noted[r.cache[i]] = append(r.noted[r.cache[i]], &led)
+}
+
+// Scan is like client.Router.Scan.
+func (r *Router) Scan(ctx context.Context, start, end []byte) iter.Seq2[*client.Route, error] {
+	return func(yield func(*client.Route, error) bool) {
+		for key := start; (client.Span{End: end}).EndsAfter(key); {
+			route, _ := r.Locate(ctx, key)
+			if !yield(route, nil) || len(route.End) == 0 {
+				return
+			}
+			key = route.End
+		}
+	}
 }
 
 // Do is like client.Router.Do.

@@ -170,4 +170,31 @@ func checkLocator(t *testing.T, locator client.Locator, split func(key []byte)) 
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("when every route is refused, Do returned %v", err)
 	}
+	checkScanAndNoteLeader(t, locator, position)
+}
+
+// checkScanAndNoteLeader starts with two ranges, which meet at position.
+func checkScanAndNoteLeader(t *testing.T, locator client.Locator, position []byte) {
+	var routes []*client.Route
+	scan := func(end []byte) {
+		routes = nil
+		for route, err := range locator.Scan(labtest.Context(t), nil, end) {
+			labtest.Must(t, err)
+			routes = append(routes, route)
+		}
+	}
+	labtest.Await(t, func() error {
+		scan(nil)
+		if len(routes) != 2 || len(routes[0].Replicas) < 2 {
+			locator.Forget(routes[0])
+			return fmt.Errorf("the scan gave %d routes, from %+v", len(routes), routes[0])
+		}
+		return nil
+	})
+	follower := routes[0].Replicas[1]
+	locator.NoteLeader(routes[0], follower.Node)
+	scan(position)
+	if len(routes) != 1 || routes[0].Replicas[0] != follower {
+		t.Fatalf("after a node's word, the scan gave %d routes, from %+v", len(routes), routes[0])
+	}
 }
