@@ -207,6 +207,8 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 	}
 	if q == nil {
 		f.sources.forgive(source)
+	} else {
+		f.sources.current = "" // A relay might be slow on purpose, so chance decides again.
 	}
 	return nil
 }

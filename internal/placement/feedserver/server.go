@@ -36,6 +36,9 @@ const (
 	// idleAfter is for how long after the last poll the archive is still kept current.
 	idleAfter = time.Minute
 
+	// maxUnthrottledBytes lets the answer to a poll pass the throttle with up to 200 changes.
+	maxUnthrottledBytes = 16 << 10
+
 	// These estimate the processor time of an answer under TLS (journal/route-feed.md).
 	answerCost = 20 * time.Microsecond
 	byteCost   = 2 * time.Nanosecond
@@ -102,7 +105,7 @@ type request struct {
 // Start implements workgate.Job.
 func (q *request) Start() { q.Answer(q.answer) }
 
-// throttled is a fetch that goes to the work gate once the throttle has let it through.
+// throttled is a request that goes to the work gate once the throttle has let it through.
 type throttled struct {
 	server *Server
 	*request
@@ -110,7 +113,7 @@ type throttled struct {
 
 func (t throttled) Start() {
 	t.server.throttle.wasUsed.Store(true)
-	t.server.submit(t.request)
+	t.server.submitToGate(t.request)
 }
 
 // Serve has a request answered. It does not block, and keeps none of encoded.
@@ -123,9 +126,7 @@ func (s *Server) Serve(from Caller, encoded []byte) {
 	q := &request{Caller: from, Request: parsed, arrivedAt: s.now()}
 	if !q.IsPoll() {
 		q.answer = s.archive.Load().Answer(q.Request)
-		if s.throttle.submit(q.Owner(), q.answer.Len(), throttled{s, q}) != nil {
-			q.Answer(routefeed.Busy())
-		}
+		s.submit(q)
 	} else if isReady := s.notePoll(q); isReady {
 		s.submit(q)
 	}
@@ -146,12 +147,24 @@ func (s *Server) notePoll(q *request) (isReady bool) {
 	return q.answer != nil
 }
 
-// submit gives changes a class of their own, so that they pass the pages of a fleet that starts.
-func (s *Server) submit(q *request) {
-	work := workgate.Work{Class: workgate.RoutePages, Owner: q.Owner()}
+// work gives changes a class of their own, so that they pass the pages of a fleet that starts.
+func (q *request) work() workgate.Work {
 	if q.IsPoll() {
-		work.Class = workgate.RouteChanges
+		return workgate.Work{Class: workgate.RouteChanges, Owner: q.Owner()}
 	}
+	return workgate.Work{Class: workgate.RoutePages, Owner: q.Owner()}
+}
+
+func (s *Server) submit(q *request) {
+	if q.IsPoll() && q.answer.Len() <= maxUnthrottledBytes {
+		s.submitToGate(q)
+	} else if s.throttle.submit(q.work(), q.answer.Len(), throttled{s, q}) != nil {
+		q.Answer(routefeed.Busy())
+	}
+}
+
+func (s *Server) submitToGate(q *request) {
+	work := q.work()
 	work.Cost = answerCost + time.Duration(q.answer.Len())*byteCost
 	if _, err := s.Gate.Submit(work, q); err != nil {
 		q.Answer(routefeed.Busy())

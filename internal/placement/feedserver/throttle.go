@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
@@ -53,13 +52,12 @@ func newThrottle() *throttle {
 }
 
 // submit starts a job that sends so many bytes now or later, unless the queue is full.
-func (t *throttle) submit(owner trust.Owner, bytes int, job workgate.Job) error {
+func (t *throttle) submit(work workgate.Work, bytes int, job workgate.Job) error {
 	t.wasUsed.Store(true)
 	select {
 	case t.firstUse <- struct{}{}:
 	default: // A signal is pending already.
 	}
-	work := workgate.Work{Class: workgate.RoutePages, Owner: owner}
 	work.Cost = time.Duration(bytes) * byteTime
 	_, err := t.queue.Submit(work, job)
 	return err

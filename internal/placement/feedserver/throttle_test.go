@@ -9,7 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const answerBytes = 128 << 10
@@ -57,7 +57,7 @@ func TestPagesUseALinkButLeaveItsQueueShort(t *testing.T) {
 			go throttle.run(t.Context(), l.probe)
 			time.Sleep(time.Second)
 			for began := time.Now(); time.Since(began) < seconds*time.Second; {
-				for throttle.submit(trust.Owner{}, answerBytes, l) == nil {
+				for throttle.submit(workgate.Work{}, answerBytes, l) == nil {
 				}
 				time.Sleep(time.Millisecond)
 				queued, _ := l.state()
