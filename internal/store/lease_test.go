@@ -206,7 +206,9 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()
 			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.replacement}
-			mutant.Caught(t, "./"+path.Dir(edit.File), "^"+m.test, m.failure, edit)
+			// Package countersign is tested on whole nodes.
+			pkg := strings.TrimSuffix("./"+path.Dir(edit.File), "/countersign")
+			mutant.Caught(t, pkg, "^"+m.test, m.failure, edit)
 		})
 	}
 }
