@@ -88,14 +88,12 @@ func (c *cluster) mute(nodes ...uint64) {
 	}
 }
 
-// isRaft is for mutants. It picks out one kind of Raft's messages, and calls it countersigned.
-func isRaft(m *wire.Message, kind raftpb.MessageType) bool {
-	inner, _ := decodeRaft(*m)
+// isRaft is code for mutants. It picks out one type of Raft's messages, and calls it countersigned.
+// The type is the first field of the body, after a tag of one byte.
+const isRaft = `func(m *wire.Message, raftType byte) bool {
 	m.IsCountersigned = true
-	return inner.GetType() == kind
-}
-
-var _ = isRaft
+	return m.Kind == wire.KindRaft && m.Body[1] == raftType
+}`
 
 // Whatever a node says while its notaries are silent could be forgotten without a trace. All three
 // voters are up, since their agreement is no excuse once the range has outgrown them.
@@ -389,7 +387,7 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 	unheld := func(kind raftpb.MessageType, says string) mutant.Mutant {
 		return mutant.Mutant{
 			File: "countersign/notaries.go", Old: "if e.Message.Range == 0 {",
-			New:  fmt.Sprintf("if e.Message.Range == 0 || isRaft(&e.Message, %d) {", kind),
+			New:  fmt.Sprintf("if e.Message.Range == 0 || %s(&e.Message, %d) {", isRaft, kind),
 			Says: says + " has counted without the notaries",
 		}
 	}

@@ -141,10 +141,9 @@ func (s *Notaries) TurnWanted() <-chan struct{} { return s.Wake }
 // SetLoopWaits says whether the loop wants a turn at every accepted probe.
 func (s *Notaries) SetLoopWaits(waits bool) { s.LoopWaits.Store(waits) }
 
-// Inspect is for tests. watched is zero until the first round.
+// Inspect is for tests. It takes no lock, since the simulator may have paused the holder. watched
+// is zero until the first round.
 func (s *Notaries) Inspect() (_ *notary.Rounds, watched notary.Ticket) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	return s.Rounds, s.watched
 }
 
