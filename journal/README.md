@@ -111,6 +111,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
+| [taking-the-node-apart](taking-the-node-apart.md) | Which package and which goroutine owns each part of the node, and how the moves were checked. |
 | [resting-replicas](resting-replicas.md) | Why an idle node looks at no replica, and a restarted one wakes few. |
 | [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
 | [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |

@@ -1005,3 +1005,13 @@ For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s
 - `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` put time ahead by an only member's clock, which is [no longer believed](bugs/lone-voter-clock.md). It now sets the storage node's clock too.
 - `TestARollbackJustAfterARecoveryRepeatsNoTimestamp` needs timestamps 10 s ahead, as they still are after a recovery by the roll. It now begins its generation without the wait.
 - `TestASecondRecoveryStartsAboveTheFirst` replayed one seed, which now draws other faults. Its successor of the same name scripts that scene, with clocks up to 9 s slow.
+
+## Taking the storage node apart
+
+Tests of the disk, lanes, questions, attestation and the registry [moved with their code](taking-the-node-apart.md). None of the following has had a second reading.
+
+| test | successor |
+|---|---|
+| `TestServingListsOfTheFirstReleaseAreRead`, `TestTheFirstReleaseCanReadARangeWhoseReplicaHasBeenDownForADay`, and the case "to release 0.1.0" in `kvapi/secondaries_test.go` | None. No process of 0.1.0 may run beside this release, and the code is gone. |
+| `TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere` | `TestNoNodeTakesTheAddressOfOneThatIsHeard`, which also expects a refusal in the case that was allowed for 0.1.0. |
+| `TestServingListsAreSentOnlyWhenTheyChange` in `pdext` | `TestServingListsCanBeSentAsTheirDigest` there, and a test of the old name in `store`, where that decision now is. |
