@@ -43,6 +43,8 @@ type benchCmd struct {
 
 	Failover benchFailoverCmd `cmd:"" help:"Measure what each kind of fault costs the gateways."`
 
+	Gaps benchGapsCmd `cmd:"" help:"Measure how long transfers stop for a silent node or zone."`
+
 	Repair benchRepairCmd `cmd:"" help:"Measure how long repair takes, and what it costs the bank."`
 	Worker benchWorkerCmd `cmd:"" hidden:""`
 }
