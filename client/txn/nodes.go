@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,14 +35,20 @@ type nodes struct {
 
 	mu sync.Mutex
 	// conns is by address, and is nil once it is closed.
-	conns map[string]*grpc.ClientConn
+	conns map[string]*nodeConn
+}
+
+type nodeConn struct {
+	*grpc.ClientConn
+	// isSuperseded says that the node has answered no call since it last lost a range during one.
+	isSuperseded atomic.Bool
 }
 
 func newNodes(dial []grpc.DialOption) *nodes {
-	return &nodes{dial: dial, conns: map[string]*grpc.ClientConn{}}
+	return &nodes{dial: dial, conns: map[string]*nodeConn{}}
 }
 
-func (n *nodes) at(addr string) (*grpc.ClientConn, error) {
+func (n *nodes) at(addr string) (*nodeConn, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conns == nil {
@@ -58,10 +65,11 @@ func (n *nodes) at(addr string) (*grpc.ClientConn, error) {
 		delete(n.conns, other)
 	}
 	conn, err := newConn(addr, n.dial...)
-	if err == nil {
-		n.conns[addr] = conn
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	n.conns[addr] = &nodeConn{ClientConn: conn}
+	return n.conns[addr], nil
 }
 
 func (n *nodes) close() {

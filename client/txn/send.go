@@ -49,12 +49,16 @@ type target struct {
 	route   *client.Route
 	replica client.Replica
 	node    tikvpb.TikvClient
+	conn    *nodeConn
 	db      *DB
 }
 
 func (db *DB) targetAt(route *client.Route, replica client.Replica) (target, error) {
 	conn, err := db.nodes.at(replica.Addr)
-	return target{route, replica, tikvpb.NewTikvClient(conn), db}, err
+	if err != nil {
+		return target{}, err
+	}
+	return target{route, replica, tikvpb.NewTikvClient(conn.ClientConn), conn, db}, nil
 }
 
 // header returns the context for a request.
@@ -94,9 +98,12 @@ func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(lateCall, func() { to.awaitSuccessor(ctx, cancel) }).Stop()
+	defer to.watchForSuccessor(ctx, cancel)()
 	option, finishRouteCheck := to.beginRouteCheck()
 	reply, err := method(to.node, ctx, request, option)
+	if err == nil {
+		to.conn.isSuperseded.Store(false)
+	}
 	refused := refusal{reply.GetRegionError()}
 	// Any other refusal only sends the request elsewhere, so it may come from anyone.
 	if err == nil && (refused.reason == nil || refused.isFinal()) {

@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	// lateCall is when the first probes leave. Each later round waits lateCall or an eighth of the
-	// call's age, whichever is longer. Replicas take over a second to replace a silent leader.
-	lateCall     = 250 * time.Millisecond
-	probeTimeout = time.Second
+	// lateCall is when the first probes leave. They also make the replicas challenge their leader,
+	// which they replace about 600 ms later if it is silent.
+	lateCall = 200 * time.Millisecond
+	// A probe is repeated after an eighth of its call's age. It waits at least lateCall while the
+	// replica still follows the called node, and otherwise electionPause.
+	electionPause = 25 * time.Millisecond
+	probeTimeout  = time.Second
 )
 
 // superseded is why a call was given up: another node leads its range.
@@ -26,36 +29,57 @@ type superseded struct{ by uint64 }
 
 func (superseded) Error() string { return "another replica has taken over" }
 
-// awaitSuccessor cancels a late call once another replica leads.
-func (t target) awaitSuccessor(ctx context.Context, cancel context.CancelCauseFunc) {
-	began := time.Now()
-	for ctx.Err() == nil {
+// watchForSuccessor cancels a call once another replica leads, until stop is called or ctx ends.
+func (t target) watchForSuccessor(
+	ctx context.Context, cancel context.CancelCauseFunc,
+) (stop func() bool) {
+	delay := lateCall
+	if t.conn.isSuperseded.Load() {
+		delay = 0
+	}
+	return time.AfterFunc(delay, func() {
 		for _, other := range t.route.Replicas {
-			if other != t.replica && t.probe(ctx, other) {
-				cancel(superseded{other.Node})
-				return
+			if other != t.replica {
+				go t.awaitTakeoverBy(ctx, other, cancel) // Some others may be silent too.
 			}
 		}
+	}).Stop
+}
+
+func (t target) awaitTakeoverBy(
+	ctx context.Context, other client.Replica, cancel context.CancelCauseFunc,
+) {
+	began := time.Now()
+	for ctx.Err() == nil {
+		leads, pause := t.probe(ctx, other)
+		if leads {
+			t.conn.isSuperseded.Store(true)
+			cancel(superseded{other.Node})
+		}
 		select {
-		case <-time.After(max(lateCall, time.Since(began)/8)):
+		case <-time.After(max(pause, time.Since(began)/8)):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// probe says whether a replica leads. It reads the empty key, which only a leader would look for.
-func (t target) probe(ctx context.Context, other client.Replica) bool {
+// probe says whether a replica leads, and how soon that may change. It reads the empty key, which
+// only a leader would look for.
+func (t target) probe(ctx context.Context, other client.Replica) (leads bool, pause time.Duration) {
 	to, err := t.db.targetAt(t.route, other)
 	if err != nil {
-		return false
+		return false, lateCall
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request := &kvrpcpb.GetRequest{Context: to.header(), Version: t.db.newest.Load()}
 	reply, err := to.node.KvGet(ctx, request)
 	refused := reply.GetRegionError()
-	return err == nil && (refused == nil || refused.KeyNotInRegion != nil ||
-		refused.EpochNotMatch != nil)
+	if err != nil || refused.GetNotLeader().GetLeader().GetStoreId() == t.replica.Node {
+		return false, lateCall
+	}
+	leads = refused == nil || refused.KeyNotInRegion != nil || refused.EpochNotMatch != nil
+	return leads, electionPause
 }
 
 // successorIn returns the node for which a call was given up, or 0.

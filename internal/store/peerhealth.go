@@ -6,6 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/suspicion"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -33,6 +34,8 @@ type peerHealth struct {
 	shared map[uint64]int
 	// silent is the nodes that are taken for dead.
 	silent map[uint64]bool
+	// suspicion is quicker, for the ranges that are in use. See suspects.go.
+	suspicion suspicion.Detector
 	// extraTimeout is added to the silence after which a node is taken for dead.
 	extraTimeout time.Duration
 	// checkedAt is the time of the last check, and so of the loop's last tick.
@@ -101,7 +104,8 @@ func (h *peerHealth) findChanged(mesh *link.Mesh, now time.Duration) map[uint64]
 		if h.silent[node] {
 			extra = 0 // A longer timeout must not revive a node. Only a message from it does.
 		}
-		if _, silent := mesh.Silence(node, now-extra); silent != h.silent[node] {
+		_, isSilent := mesh.Silence(node, now-extra)
+		if isDead := isSilent || h.suspicion.IsHung(node); isDead != h.silent[node] {
 			changed[node] = true
 		}
 	}

@@ -61,6 +61,8 @@ type Notaries struct {
 
 	// These fields belong to the loop. isAsked and hasNewMark say why a round is due.
 	isAsked, hasNewMark bool
+	// isLate is as of the last tick.
+	isLate bool
 	// receipts wait for the sync that is under way.
 	receipts []notary.Receipt
 
@@ -152,6 +154,9 @@ func (s *Notaries) IsActive() bool { return s.active.Load() }
 
 // IsStalled says that too few notaries have answered for muteTicks.
 func (s *Notaries) IsStalled() bool { return s.stalled.Load() }
+
+// IsLate is for the loop. It says that at the last tick, a round had taken a whole tick already.
+func (s *Notaries) IsLate() bool { return s.isLate }
 
 // MustAbstain says that the node may take no part in any range.
 func (s *Notaries) MustAbstain() bool { return s.unverified.Load() || s.IsStalled() }
@@ -477,6 +482,7 @@ func (s *Notaries) Tick(now int64) {
 		s.release()
 	}
 	isOverdue := !s.Rounds.Passed(s.watched)
+	s.isLate = isOverdue
 	s.log.isForwarded = s.log.isForwarded || (isOverdue && now-s.watchedAt >= forwardTicks)
 	if isFirst || isOverdue || now%ticksPerSecond == 0 {
 		s.probe(false)

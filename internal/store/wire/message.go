@@ -90,6 +90,13 @@ const (
 	KindListUnknown
 )
 
+// KindChallenge is between nodes, and asks for a sign that the receiver serves. KindChallengeMet
+// has passed its loop and its notaries. See package suspicion.
+const (
+	KindChallenge Kind = iota + 60
+	KindChallengeMet
+)
+
 // KindQuestion is between nodes, and its Index is a nonce. KindAnswer has the same Index,
 // and the question's hash for its Floor. See primary/asking.go.
 const (
