@@ -240,7 +240,7 @@ Towards a wrong answer, all by reading:
 Outages:
 
 - [Storms](storms.md) of handshakes and of lookups still cause elections, also with [the work gate](work-gate.md#what-is-still-open).
-- Under TLS with a zone dead, every request of `client/txn` needs a lookup. The target makes millions a second, and storms of single keys got at most 38,000.
+- With a zone dead, the first request to each range waits for [a pin](pinned-routes.md#what-is-open). That has not been measured at the target's size.
 
 Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quiet machines, and the roll at the peak.
 

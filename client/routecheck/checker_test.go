@@ -21,10 +21,17 @@ func routeVia(others ...string) *client.Route {
 	return route
 }
 
-func askByAddr(ctx context.Context, addr string, _ Question) ([]byte, string, error) {
+func askByAddr(ctx context.Context, addr string, q Question) ([]byte, string, error) {
 	switch addr {
 	case "agrees", "thief":
 		return []byte{Agreed}, addr, nil
+	case "has a pin", "pins unasked":
+		if q.WantsPins == (addr == "has a pin") {
+			return []byte{Agreed | Pinned}, addr, nil
+		}
+		return []byte{Agreed}, addr, nil
+	case "the thief's pin":
+		return []byte{Agreed | Pinned}, "thief", nil
 	case "objects":
 		return []byte{0}, addr, nil
 	case "says nothing":
@@ -44,7 +51,10 @@ func holds(check *Check) bool {
 func TestALateReplicaStillCountsWhileTheCoordinatorIsSilent(t *testing.T) {
 	for _, failures := range []int{0, 2} {
 		synctest.Test(t, func(t *testing.T) {
-			ask := func(context.Context, string, Question) ([]byte, string, error) {
+			ask := func(ctx context.Context, _ string, q Question) ([]byte, string, error) {
+				if q.WantsPins {
+					return askByAddr(ctx, "hangs", q)
+				}
 				time.Sleep(2 * silence)
 				failures--
 				if failures >= 0 {
@@ -63,6 +73,7 @@ func TestALateReplicaStillCountsWhileTheCoordinatorIsSilent(t *testing.T) {
 			if err := check.Await(ctx, "thief", hang); err != nil {
 				t.Errorf("the request waited for the coordinator: %v", err)
 			}
+			time.Sleep(2 * askTimeout)
 		})
 	}
 }
@@ -80,6 +91,11 @@ func TestARouteHoldsOnlyIfNoMajorityCanHaveChangedIt(t *testing.T) {
 		{[]string{"agrees", "hangs"}, false},
 		{[]string{"agrees", "says nothing"}, false},
 		{[]string{"agrees", "thief"}, false},
+		{[]string{"has a pin", "hangs"}, true},
+		{[]string{"has a pin", "is down"}, true},
+		{[]string{"has a pin", "objects", "is down"}, true},
+		{[]string{"pins unasked", "hangs"}, false},
+		{[]string{"the thief's pin", "hangs"}, false},
 		{[]string{"agrees", "agrees", "hangs"}, true},
 		{[]string{"agrees", "agrees", "agrees", "is down"}, true},
 		{[]string{"agrees", "agrees", "hangs", "is down"}, false},
@@ -141,7 +157,7 @@ func TestASilentNodeIsNotWaitedFor(t *testing.T) {
 }
 
 func TestOnlyWholeQuestionsAreDecoded(t *testing.T) {
-	sent := Question{1, 2, 3, []Claim{{4, 5, 6, 7}, {8, 9, 10, 11}}}
+	sent := Question{1, 2, 3, true, []Claim{{4, 5, 6, 7}, {8, 9, 10, 11}}}
 	data := sent.Encode()
 	if got, err := DecodeQuestion(data); !reflect.DeepEqual(got, sent) {
 		t.Errorf("decoded %v, %v", got, err)

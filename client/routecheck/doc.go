@@ -14,8 +14,12 @@
 // serve a read, so that neither an old disk nor a node that was given up can agree.
 //
 // The route holds once half of its replicas, rounded up, have agreed. Those that have the same
-// certificate name as the node which answered the request do not count. If too few agree in
-// time, the coordinator is asked as well.
+// certificate name as the node which answered the request do not count.
+//
+// If too few agree in time, or too many are known to be silent, the gateway takes a new timestamp
+// and asks the others for a pin. That is the coordinator's promise not to change the route without
+// that replica before a certain timestamp, so one is enough. The coordinator itself is asked only
+// if no replica has a pin, as when the route is stale.
 //
 // # Why the rule is safe
 //
@@ -23,7 +27,8 @@
 // epoch is committed by a majority of the route's voters. Every majority includes one of those that
 // agreed, and each of these answered after the request began. So the change was committed later.
 //
-// One other replica of three would not do, because it may be the one that has missed the change.
+// Without a pin, one other replica of three would not do, because it may be the one that has missed
+// the change. The server's package pins says why a pin is as good as a lookup.
 //
 // journal/bugs/former-replica.md has the costs, and the designs that were rejected.
 package routecheck

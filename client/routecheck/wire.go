@@ -7,7 +7,7 @@ import (
 
 // These name a storage node's gRPC method. Both its messages are a kvrpcpb.KvPair, of which only
 // the value is used, so that no code need be generated. The request holds a Question. The reply has
-// one byte for each claim, which is Agreed or 0.
+// one byte for each claim, which may have the bits Agreed and Pinned.
 const (
 	Service    = "meridian.Node"
 	MethodName = "CheckRoutes"
@@ -15,12 +15,13 @@ const (
 )
 
 const (
-	// Agreed says that a claim is true.
+	// Agreed says that a claim is true of a voter, and Pinned that the coordinator has pinned it.
 	Agreed = 1
+	Pinned = 2
 	// MaxClaims bounds a question, which a node answers in one piece of its loop's time.
 	MaxClaims = 512
 
-	headerBytes = 3 * 8
+	headerBytes = 4 * 8
 	claimBytes  = 4 * 8
 )
 
@@ -36,6 +37,8 @@ type Question struct {
 	Cluster, Node uint64
 	// Timestamp is at least that of every request for which the question is asked.
 	Timestamp uint64
+	// WantsPins says that the timestamp was asked for after each of those requests began.
+	WantsPins bool
 	Claims    []Claim
 }
 
@@ -47,7 +50,11 @@ func (q Question) Encode() []byte {
 			data = binary.BigEndian.AppendUint64(data, number)
 		}
 	}
-	put(q.Cluster, q.Node, q.Timestamp)
+	var wantsPins uint64
+	if q.WantsPins {
+		wantsPins = 1
+	}
+	put(q.Cluster, q.Node, q.Timestamp, wantsPins)
 	for _, c := range q.Claims {
 		put(c.Range, c.Version, c.ConfVer, c.Replicas)
 	}
@@ -66,6 +73,7 @@ func DecodeQuestion(data []byte) (Question, error) {
 		return number
 	}
 	q := Question{Cluster: next(), Node: next(), Timestamp: next(), Claims: make([]Claim, count)}
+	q.WantsPins = next() == 1
 	for i := range q.Claims {
 		q.Claims[i] = Claim{Range: next(), Version: next(), ConfVer: next(), Replicas: next()}
 	}

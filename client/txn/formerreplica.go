@@ -52,6 +52,11 @@ func (db *DB) askAboutRoutes(
 	if err != nil {
 		return nil, "", err
 	}
+	if question.WantsPins {
+		if _, err := db.Timestamp(ctx); err != nil {
+			return nil, "", err
+		}
+	}
 	question.Timestamp = db.newest.Load()
 	request := &kvrpcpb.KvPair{Value: question.Encode()}
 	reply := new(kvrpcpb.KvPair)

@@ -29,7 +29,7 @@ var (
 		"internal/consensus/quorum", "internal/consensus/linkmap",
 		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",
 		"internal/roll",
-		"internal/seats",
+		"internal/seats", "internal/placement/pins", "internal/store/suspicion",
 		"internal/consensus/lease",
 	}
 

@@ -76,6 +76,10 @@ func extendedMessages() []any {
 	notarized := new(pdpb.GetStoreResponse)
 	SetNotaryProbe(probe, notary.Probe{})
 	SetNotaryAnswer(notarized, notary.Answer{})
+	toPin := new(pdpb.GetStoreRequest)
+	pinned := new(pdpb.GetStoreResponse)
+	SetRoutesToPin(toPin, nil)
+	SetPins(pinned, Pins{})
 	notarized.XXX_unrecognized = AppendKnownRebuild(notarized.XXX_unrecognized, 1)
 	changes := &pdpb.GetAllStoresResponse{XXX_unrecognized: AppendListVersion(nil, ListVersion{})}
 	MarkOnlyChanges(changes)
@@ -103,7 +107,7 @@ func extendedMessages() []any {
 		PackAnswers(nil, 1, nil),
 		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),
-		&demand,
+		&demand, toPin, pinned,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/pins"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 )
@@ -51,6 +52,7 @@ const (
 // lock guards it.
 type corroboration struct {
 	claims claimTable
+	pins   pins.Table
 	// warnings limits how often a rejected claim is logged.
 	warnings rate.Sometimes
 
@@ -132,8 +134,11 @@ func (co *corroboration) opposing(m *rangemap.Map, c *claim) ([]rangemap.Range, 
 		reach.version = max(reach.version, route.Epoch.Version)
 	}
 	ownerless := len(displaced) == routed && !co.mayFillGaps(m, c)
+	if co.pins.IsClosed() && m.HasGap(c.report.Start, c.report.End) {
+		ownerless = true
+	}
 	opposing := slices.DeleteFunc(displaced, func(route rangemap.Range) bool {
-		return co.givesWay(m, &route, c, reach)
+		return co.givesWay(m, &route, c, reach) && co.pinsAdmit(&route, c)
 	})
 	if ownerless && len(opposing) == 0 {
 		opposing = append(opposing, c.report) // Its own replicas must confirm it.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/pinned"
 	"github.com/ledgerline/meridian/internal/store/primary"
 	"github.com/ledgerline/meridian/internal/store/stampcheck"
 	"github.com/ledgerline/meridian/internal/store/traffic"
@@ -44,6 +45,7 @@ type process struct {
 	// kv is the service to clients.
 	kv         kvapi.Service
 	meter      *traffic.Meter
+	pinned     *pinned.Routes
 	notaries   *countersign.Notaries
 	bans       *bancheck.Gate
 	stamps     *stampcheck.Checker

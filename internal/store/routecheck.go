@@ -3,16 +3,22 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client/routecheck"
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -53,6 +59,9 @@ type agreement struct {
 	index  int
 	region *metapb.Region
 	check  bancheck.Check
+	// isVoter says that the replica's word counts without a pin. In a joint consensus, it must be
+	// among both the old voters and the new.
+	isVoter bool
 }
 
 func (s *ranges) checkRoutes(ctx context.Context, q routecheck.Question) ([]byte, error) {
@@ -66,13 +75,51 @@ func (s *ranges) checkRoutes(ctx context.Context, q routecheck.Question) ([]byte
 		agreements, err := awaitVia(ctx, p, post, func(n *node, finish func([]agreement)) {
 			finish(n.judgeClaims(ctx, q))
 		})
+		agreements = slices.DeleteFunc(agreements, func(a agreement) bool {
+			return !p.bans.Await(ctx, a.check, a.region)
+		})
 		for _, a := range agreements {
-			if p.bans.Await(ctx, a.check, a.region) {
+			if a.isVoter {
 				reply[a.index] = routecheck.Agreed
 			}
 		}
+		if q.WantsPins && len(agreements) > 0 && p.formatLevel() >= pdext.PinsLevel {
+			p.addPins(ctx, q, agreements, reply)
+		}
 		return err
 	})
+}
+
+func (p *process) addPins(
+	ctx context.Context, q routecheck.Question, agreements []agreement, reply []byte,
+) {
+	routes := make([]pdext.RouteVersion, len(agreements))
+	for i, a := range agreements {
+		claim := q.Claims[a.index]
+		routes[i].ID = rangemap.RangeID(claim.Range)
+		routes[i].Epoch = rangemap.Epoch{Version: claim.Version, ConfVer: claim.ConfVer}
+	}
+	millis := timestamp.Timestamp(q.Timestamp).Millis()
+	for i, isPinned := range p.pinned.Check(ctx, routes, millis) {
+		if isPinned {
+			reply[agreements[i].index] |= routecheck.Pinned
+		}
+	}
+}
+
+// servePins has the whole cluster make at most 10,000 calls a second.
+func (s *session) servePins(ctx context.Context) error {
+	pause := func() time.Duration { return 2 * pauseBetweenCalls(s.Nodes()) }
+	s.process.pinned.Serve(ctx, pause, func(routes []pdext.RouteVersion) (pdext.Pins, bool) {
+		request := &pdpb.GetStoreRequest{Header: s.Header(), StoreId: s.process.id}
+		pdext.SetRoutesToPin(request, routes)
+		answer, err := coord.Call(ctx, s.PD.GetStore, request)
+		if err != nil {
+			return pdext.Pins{}, false
+		}
+		return pdext.PinsOf(answer, len(routes))
+	})
+	return ctx.Err()
 }
 
 // judgeClaims runs in the loop.
@@ -83,7 +130,10 @@ func (n *node) judgeClaims(ctx context.Context, q routecheck.Question) (agreemen
 	for i, claim := range q.Claims {
 		r := n.replicas[claim.Range]
 		if r != nil && !n.mustAbstain(r) && r.bearsOut(claim) && !r.mayHaveUnappliedChange() {
-			agreements = append(agreements, agreement{i, r.Region, n.beginBanCheck(ctx, r, false)})
+			agreements = append(agreements, agreement{
+				index: i, region: r.Region, check: n.beginBanCheck(ctx, r, false),
+				isVoter: r.self.Role == metapb.PeerRole_Voter,
+			})
 		}
 	}
 	if len(agreements) > 0 {
@@ -94,13 +144,13 @@ func (n *node) judgeClaims(ctx context.Context, q routecheck.Question) (agreemen
 	return agreements
 }
 
-// bearsOut says whether r is a voter of the range as a claim describes it. In a joint consensus, it
-// must be among both the old voters and the new. A merge freezes its source without a new epoch.
+// bearsOut says whether r is as a claim describes it. A merge freezes its source without a new
+// epoch.
 func (r *replica) bearsOut(claim routecheck.Claim) bool {
 	epoch := r.Region.RegionEpoch
 	isSame := epoch.Version == claim.Version && epoch.ConfVer == claim.ConfVer &&
 		uint64(len(r.Region.Peers)) == claim.Replicas
-	return isSame && r.self.Role == metapb.PeerRole_Voter && !r.Frozen()
+	return isSame && !r.Frozen()
 }
 
 // mayHaveUnappliedChange says that a change may have been committed with r's acknowledgement,

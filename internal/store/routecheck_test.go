@@ -97,7 +97,7 @@ func TestAGivenUpNodeAgreesToNoRoute(t *testing.T) {
 func TestMutantsOfTheRouteCheckAreCaught(t *testing.T) {
 	const helped = "TestAReplicaThatMayHaveHelped"
 	for _, m := range []struct{ test, old, new, says string }{
-		{"TestOnlyVotersAgree", " && r.self.Role == metapb.PeerRole_Voter", "", "a learner has"},
+		{"TestOnlyVotersAgree", "r.self.Role == metapb.PeerRole_Voter", "true", "a learner has"},
 		{"TestOnlyVotersAgree", " && epoch.ConfVer == claim.ConfVer", "", "to an old route"},
 		{helped, " && !r.mayHaveUnappliedChange()", "", "after a removal"},
 		{helped, " && !r.Frozen()", "", "after a merge"},

@@ -45,6 +45,7 @@ One gateway used random keys in 24 ranges for 2 s a row. It shared three cores o
 While one replica of three is down, each request to that range costs a lookup. With one node of 500 dead, that is 0.6% of the requests. With a zone dead it
 is all of them, and payments are then limited by the leader's rate of lookups. No cheaper evidence exists: to a gateway and one honest replica, a range whose third node
 is dead looks the same as one that the thief and the third node have moved elsewhere. A feed of routes that is tied to timestamps would remove this cost.
+[Pinned routes](../pinned-routes.md) have since removed it in another way.
 
 **What is left.** The thief can answer a request that began before the range left. That looks the same as a lie which it told while it had the replica, and
 which was slow to arrive.

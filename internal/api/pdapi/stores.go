@@ -80,6 +80,11 @@ func (p *Placement) GetStore(
 			pdext.SetNotaryAnswer(out, answer)
 			return err
 		}
+		if routes, wantsPins := pdext.RoutesToPinOf(r); wantsPins {
+			granted, err := l.PinRoutes(ctx, rangemap.NodeID(r.StoreId), routes)
+			pdext.SetPins(out, granted)
+			return err
+		}
 		if err := checkMayListNodes(ctx, l); err != nil {
 			return err
 		}

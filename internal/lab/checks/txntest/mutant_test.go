@@ -46,12 +46,16 @@ func TestMutantsOfTheClientAreCaught(t *testing.T) {
 }
 
 func TestMutantsOfTheRouteCheckerAreCaught(t *testing.T) {
-	for name, m := range map[string]struct{ old, new, says string }{
-		"one replica is enough": {"(len(route.Replicas) + 1) / 2", "1", `"objects"], the route`},
-		"names do not count":    {" && v.name != answeredBy", "", `"thief"], the route`},
+	for name, m := range map[string]struct{ file, old, new, says string }{
+		"one replica is enough": {"checker.go",
+			"(len(route.Replicas) + 1) / 2", "1", `"objects"], the route`},
+		"names do not count": {"check.go", "v.name != answeredBy", "true", `"thief"], the route`},
+		"a node counts twice": {"check.go",
+			"Contains(c.agreed, v.from.id)", "Contains(c.agreed, 0)", `"objects"], the`},
+		"a pin needs no timestamp": {"check.go", " && v.from.wantsPins", "", "pins unasked"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			edit := mutant.Edit{File: "client/routecheck/checker.go", Old: m.old, New: m.new}
+			edit := mutant.Edit{File: "client/routecheck/" + m.file, Old: m.old, New: m.new}
 			mutant.Caught(t, "github.com/ledgerline/meridian/client/routecheck",
 				"TestARouteHoldsOnly", m.says, edit)
 		})

@@ -1,0 +1,167 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// The oracle's time stands still in these tests, until they move it.
+
+// newPinnedFleet has node 3 pin range 200. Only node 2 answers questions.
+func newPinnedFleet(t *testing.T) (*fleet, pdext.Pins) {
+	f := newFleet(t, true)
+	f.answers(2, pdext.Holds)
+	granted := f.pin(1)
+	want(t, "the route is pinned", granted.IsPinned[0], true)
+	return f, granted
+}
+
+func (f *fleet) pin(confVer uint64) pdext.Pins {
+	route := pdext.RouteVersion{ID: 200, Epoch: rangemap.Epoch{Version: 3, ConfVer: confVer}}
+	ctx := trust.WithCaller(f.ctx, f.joiner(3, true).Caller)
+	granted, err := f.leader.PinRoutes(ctx, 3, []pdext.RouteVersion{route})
+	labtest.Must(f.t, err)
+	return granted
+}
+
+func (f *fleet) setOracle(millis int64) {
+	f.oracleTime.Store(&[2]time.Duration{time.Duration(millis) * time.Millisecond})
+}
+
+func TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheLease(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, change := range map[string]func(*fleet) rangemap.Range{
+		"a move": func(f *fleet) rangemap.Range {
+			return f.report(report(200, "g", "p", 3, 2), 1, 4, 3)
+		},
+		"a split": func(f *fleet) rangemap.Range { return f.report(report(200, "g", "k", 4, 1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, granted := newPinnedFleet(t)
+			changed := change(f)
+			f.holdsBack(changed)
+			f.setOracle(granted.EndsMillis)
+			renewed := f.pin(1)
+			want(t, "the recalled lease goes on", renewed.Lease == granted.Lease, false)
+			want(t, "the recalled route is pinned", renewed.IsPinned[0], false)
+			f.holdsBack(changed)
+			f.setOracle(granted.EndsMillis + 1)
+			f.takes(changed)
+		})
+	}
+}
+
+func TestAPinHoldsUpNoChangeThatItsHolderKnowsOf(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	f, _ := newPinnedFleet(t)
+	f.takes(f.report(report(200, "g", "p", 3, 2)))
+	f.answers(3, pdext.Holds)
+	f.takes(f.report(report(200, "g", "p", 3, 3), 1, 4, 3))
+	want(t, "an old route is pinned", f.pin(1).IsPinned[0], false)
+}
+
+func TestAHolderCannotPutOffItsOwnRemovalButTheNextWaits(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	f, granted := newPinnedFleet(t)
+	f.takes(f.report(report(200, "g", "p", 3, 2), 1, 2, 4))
+	want(t, "the departed holder's lease goes on", f.pin(2).Lease == granted.Lease, false)
+	next := f.report(report(200, "g", "p", 3, 3), 1, 5, 4)
+	f.holdsBack(next)
+	f.setOracle(granted.EndsMillis + 1)
+	f.takes(next)
+}
+
+func TestPinsOutlastALeaderAndAPurge(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, forget := range map[string]func(*fleet){
+		"a new term": func(f *fleet) {
+			old := f.leader
+			f.members[0].lead()
+			for f.leader == old {
+				f.leader = f.members[0].leader()
+			}
+		},
+		"a purge": func(f *fleet) { labtest.Must(f.t, f.leader.Purge(f.ctx, nil, nil)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, granted := newPinnedFleet(t)
+			forget(f)
+			for id := range f.sessions {
+				f.sessions[id] = f.leader.OpenSession(f.joiner(id, true).Caller)
+			}
+			f.answers(2, pdext.Holds)
+			moved := f.report(report(200, "g", "p", 3, 2), 1, 2, 4)
+			f.holdsBack(moved)
+			f.setOracle(granted.EndsMillis + 1)
+			f.takes(moved)
+		})
+	}
+}
+
+func TestOnlyANodeItselfPinsAndOnlyAfterFinalizing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	f := newFleet(t, true)
+	ctx := trust.WithCaller(f.ctx, f.joiner(4, true).Caller)
+	_, err := f.leader.PinRoutes(ctx, 3, nil)
+	want(t, "another's lease is granted", err == nil, false)
+	f.unfinalized.Store(true)
+	_, err = f.leader.PinRoutes(ctx, 4, nil)
+	want(t, "a lease is granted at level 1", err == nil, false)
+}
+
+func TestEachRuleOfPinsIsMissedWhenRemoved(t *testing.T) {
+	const (
+		table   = "placement/pins/pins.go"
+		wiring  = "placement/pins.go"
+		changes = "TestAPinnedRouteChanges"
+	)
+	for name, m := range map[string]struct{ by, says, file, old, new string }{
+		"no wait": {changes, "got in", table, "return until < t.now", "return until > 0"},
+		"splits pass": {changes, "got in", table,
+			"keepsKeys && len(leaving) == 0", "leaving == nil"},
+		"pinned anew": {changes, "route is pinned", table, "&& !isRecalled", "|| isRecalled"},
+		"old routes": {"TestAPinHoldsUp", "an old route", wiring,
+			" && r.Epoch == asked.Epoch", ""},
+		"no departures": {"TestAHolderCannot", "got in", table,
+			"earlier.from != c.From.Epoch", "false"},
+		"no inheritance": {"TestPinsOutlast", "got in", wiring,
+			"l.corroboration.pins.Inherit()", ""},
+		"gaps are filled": {"TestPinsOutlast", "got in", "placement/corroborate.go",
+			"co.pins.IsClosed()", "false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/placement", m.by, m.says, edit)
+		})
+	}
+}
+
+func TestEachRuleOfAHolderOfPinsIsMissedWhenRemoved(t *testing.T) {
+	for _, m := range []mutant.Mutant{
+		{Old: " && millis <= r.endsMillis", Says: "beyond its lease"},
+		{Old: "granted.Lease != r.lease || ", Says: "under another lease"},
+	} {
+		t.Run(m.Says, func(t *testing.T) {
+			m.File = "internal/store/pinned/pinned.go"
+			m.CaughtBy(t, "./internal/store/pinned", "^TestAPinLasts")
+		})
+	}
+}

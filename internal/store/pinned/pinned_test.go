@@ -1,0 +1,54 @@
+package pinned
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/pdext"
+)
+
+func TestAPinLastsWhileItsLeaseIsRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var calls, asked int
+		var lease pdext.PinLease
+		grant := func(routes []pdext.RouteVersion) (pdext.Pins, bool) {
+			mu.Lock()
+			defer mu.Unlock()
+			calls++
+			asked += len(routes)
+			isPinned := slices.Repeat([]bool{lease.Number == 0}, len(routes))
+			return pdext.Pins{Lease: lease, EndsMillis: 1000, IsPinned: isPinned}, true
+		}
+		r := New()
+		go r.Serve(t.Context(), func() time.Duration { return time.Millisecond }, grant)
+		holdsAt := func(millis int64) bool {
+			return r.Check(t.Context(), []pdext.RouteVersion{{ID: 7}}, millis)[0]
+		}
+		for range 100 {
+			if !holdsAt(1000) {
+				t.Fatal("the route is not pinned")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if holdsAt(1001) {
+			t.Error("a pin holds beyond its lease")
+		}
+		mu.Lock()
+		lease.Number++
+		mu.Unlock()
+		time.Sleep(2 * renewAfter)
+		if holdsAt(1000) {
+			t.Error("a pin holds under another lease")
+		}
+		time.Sleep(time.Hour)
+		mu.Lock()
+		defer mu.Unlock()
+		if asked != 3 || calls > 60 {
+			t.Errorf("%d calls have asked for the route %d times", calls, asked)
+		}
+	})
+}
