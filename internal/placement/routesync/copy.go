@@ -11,9 +11,8 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// maxPositions bounds a Coverage. Dropping the oldest position is safe: at worst, a leader that is
-// up to date cannot tell that it is.
-const maxPositions = 16
+// recentPositions is how many of the last leaders a Coverage keeps, besides those that are Needed.
+const recentPositions = 16
 
 // ErrBeforePurge refuses a page from a copy that has yet to apply the last purge.
 var ErrBeforePurge = errors.New("the routes are from before the last purge")
@@ -24,8 +23,20 @@ type Position struct {
 	Stamp rangemap.Stamp   `json:"stamp"`
 }
 
-// Coverage has the highest position that a map covers for each of the last leaders, the newest
-// leader first. It is never modified in place.
+// Needed has the positions of the watermark that a leader inherited. That watermark may be any
+// number of terms old, since a leader that gives out no route commits none. If the copies dropped
+// those positions, no later leader could tell that it is up to date.
+type Needed struct {
+	By        leadership.Fence
+	Positions []Position
+}
+
+func (n Needed) names(fence leadership.Fence) bool {
+	return slices.ContainsFunc(n.Positions, func(p Position) bool { return p.Fence == fence })
+}
+
+// Coverage has the highest position that a map covers for each leader that may still matter, the
+// newest leader first. It is never modified in place.
 type Coverage []Position
 
 // Covers says whether a map with this coverage is at least as new as the position.
@@ -41,7 +52,7 @@ func (c Coverage) Lacks(positions []Position) []Position {
 }
 
 // with returns a coverage that also covers p.
-func (c Coverage) with(p Position) Coverage {
+func (c Coverage) with(p Position, needed Needed) Coverage {
 	if c.Covers(p) {
 		return c
 	}
@@ -49,7 +60,9 @@ func (c Coverage) with(p Position) Coverage {
 	next := slices.DeleteFunc(slices.Clone(c), sameLeader)
 	next = append(next, p)
 	slices.SortFunc(next, func(a, b Position) int { return b.Fence.Compare(a.Fence) })
-	return next[:min(len(next), maxPositions)]
+	recent := min(len(next), recentPositions)
+	isUnneeded := func(old Position) bool { return !needed.names(old.Fence) }
+	return append(next[:recent], slices.DeleteFunc(next[recent:], isUnneeded)...)
 }
 
 // Purge is an operator's order to forget the routes that overlap [Start, End).
@@ -76,10 +89,11 @@ type Head struct {
 	// End is the copy's stamp when it made the page.
 	End   rangemap.Stamp
 	Purge Purge
-	// Last says that the reader now has all that the copy had. Only then are Coverage and
+	// Last says that the reader now has all that the copy had. Only then are Coverage, Needed and
 	// Versions set.
 	Last     bool
 	Coverage Coverage  `json:",omitempty"`
+	Needed   Needed    `json:",omitzero"`
 	Versions []Version `json:",omitempty"`
 	// Leading says that the copy is a leader's, and so may have routes that no other copy has.
 	Leading bool
@@ -94,6 +108,8 @@ type Copy struct {
 	// in the next process.
 	incarnation uint64
 	coverage    Coverage
+	// needed is that of the latest leader of which this copy has heard.
+	needed Needed
 	// revision counts the changes of coverage, so that readers notice those that change no route.
 	revision uint64
 	purge    Purge
@@ -117,7 +133,7 @@ func (c *Copy) Coverage() Coverage {
 	if !c.leads() {
 		return c.coverage
 	}
-	return c.coverage.with(Position{c.leading, c.Map.Stamp()})
+	return c.coverage.with(Position{c.leading, c.Map.Stamp()}, c.needed)
 }
 
 func (c *Copy) leads() bool { return c.leading != leadership.Fence{} }
@@ -156,6 +172,7 @@ func (c *Copy) ExportTo(reader Vector, buffer []byte, from Cursor, limitBytes in
 	head.Last = reached == c.Map.Stamp()
 	if head.Last {
 		head.Coverage = c.Coverage()
+		head.Needed = c.needed
 		head.Versions = c.Vector().Versions
 	}
 	line, _ := json.Marshal(head) // Nothing in a Head can fail to encode.
@@ -208,9 +225,12 @@ func (c *Copy) learn(head Head, routes []byte, saved bool) error {
 	changes.Through = c.Map.Stamp()
 	c.noteOrigin(changes, Version{head.Next.Incarnation, head.End})
 	c.cover(head.Versions)
+	if c.needed.By.Before(head.Needed.By) {
+		c.needed = head.Needed
+	}
 	before := c.coverage
 	for _, p := range head.Coverage {
-		c.coverage = c.coverage.with(p)
+		c.coverage = c.coverage.with(p, c.needed)
 	}
 	if !slices.Equal(before, c.coverage) {
 		c.revision++

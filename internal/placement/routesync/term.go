@@ -30,6 +30,7 @@ type Term struct {
 // Lead begins a term. The watermark and the purge are the log's last, or zero if it has none.
 func (c *Copy) Lead(fence leadership.Fence, logged Watermark, purge Purge) *Term {
 	c.Apply(purge)
+	c.needed = Needed{By: fence, Positions: logged.Positions}
 	c.setLeading(fence)
 	recovered := fence.Generation != max(logged.Generation, 1)
 	return &Term{copy: c, fence: fence, lacking: logged.Positions, lost: logged.Lost || recovered}

@@ -117,3 +117,31 @@ func TestNothingIsSentTwiceAfterARestartOrBetweenFollowers(t *testing.T) {
 		}
 	})
 }
+
+// A term in which nobody looks up a route commits no watermark, so the log's may be of any age.
+func TestScriptOfManyTermsThatGiveOutNothing(t *testing.T) {
+	script(t, func(w *world, a, b *member) {
+		w.giveOut(described(1, "a", "b", 1))
+		handOver := func(to *member) {
+			w.catchUp(to)
+			w.leader.term.End()
+			w.elect(to)
+			if !to.term.UpToDate() {
+				w.fail("the leader of term %d has caught up, and is not up to date", w.fence.Term)
+			}
+		}
+		for range 50 {
+			handOver(b)
+			handOver(a)
+		}
+		// The third member has been frozen all along, and restarts once it has caught up.
+		c := w.members[2]
+		w.catchUp(c)
+		w.save(c)
+		w.restart(c)
+		w.elect(c)
+		if !c.term.UpToDate() {
+			w.fail("a leader has loaded all routes, and is not up to date")
+		}
+	})
+}

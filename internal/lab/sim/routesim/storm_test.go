@@ -57,6 +57,10 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 			File: copies, Old: "if head.Last {", New: "if true {",
 			Says: goesBack,
 		},
+		"an old watermark's position is dropped": {
+			File: copies, Old: "return !needed.names(old.Fence)", New: "return true",
+			Says: "is not up to date",
+		},
 		"any stamp covers": {
 			File: copies, Old: " && have.Stamp >= p.Stamp", New: "",
 			Says: goesBack,
