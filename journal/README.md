@@ -67,6 +67,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [rejoining](rejoining.md) | Why each process of a member has its own Raft ID, so that an old disk cannot vote. |
 | [small-groups](small-groups.md) | When one or two voters may regroup, and why a demoted member cannot stand in for a voter. |
 | [members-time-floor](members-time-floor.md) | How timestamps stay in order when a member is put back with its memory. |
+| [doubt](doubt.md) | The one rule by which a voter that may have been put back counts in no majority. |
 | [upgrades](upgrades.md) | How releases run side by side, and why data from before 0.1.0 is refused. |
 | [recovery](recovery.md) | How `recover` and `restore` work without a guessed number. Partly replaced. |
 | [storage-node-old-disks](storage-node-old-disks.md) | Why a storage node with an old disk becomes a new node. Partly replaced. |

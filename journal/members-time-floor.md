@@ -1,5 +1,7 @@
 # A floor from the other members' time
 
+The floors for an old log have been replaced by [the rule of doubt](doubt.md).
+
 A member that was put back with its memory made timestamps go back by the age of the snapshot, in 40 seeds of 40. Now a follower
 confirms grants only while it has lately checked the leader's clock against the time that it has kept, and a leader that is behind takes
 that time and starts a new term above floors. No timestamp, ID or fence goes back in 135 runs of 27 kinds of rollback.

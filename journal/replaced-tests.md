@@ -1015,3 +1015,9 @@ Tests of the disk, lanes, questions, attestation and the registry [moved with th
 | `TestServingListsOfTheFirstReleaseAreRead`, `TestTheFirstReleaseCanReadARangeWhoseReplicaHasBeenDownForADay`, and the case "to release 0.1.0" in `kvapi/secondaries_test.go` | None. No process of 0.1.0 may run beside this release, and the code is gone. |
 | `TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere` | `TestNoNodeTakesTheAddressOfOneThatIsHeard`, which also expects a refusal in the case that was allowed for 0.1.0. |
 | `TestServingListsAreSentOnlyWhenTheyChange` in `pdext` | `TestServingListsCanBeSentAsTheirDigest` there, and a test of the old name in `store`, where that decision now is. |
+## The rule of doubt
+
+In `groupsim`, the seeds of `TestRareRollbacksKeepTheOrder` have moved into `TestRollbackStorms`. `TestAVoterThatRestartsOnAShorterLogIsInDoubt` looked for a mark that no longer
+exists, and now requires at both levels that the voter's replies do not count. The mutants of the [replaced patches](doubt.md), two of them in package `roll`, now remove the part of the rule that does the same job.
+`open-in-a-dispute` and `support-before-the-floor` went with their safeguards, which the rule makes needless.
+Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. No second reader has seen this.

@@ -209,7 +209,7 @@ func (s statement) supports(grant statement, age time.Duration, needsClocks bool
 	if needsClocks && (s.basis != Clocked || grant.basis != Clocked) {
 		return false
 	}
-	if needsClocks && timestamp.AreFarApart(s.clockMillis(), grant.clockMillis()) {
+	if needsClocks && timestamp.AreFarApart(s.clockMillis(), grant.clockMillis(), age) {
 		return false
 	}
 	if needsClocks && s.number(termAt) == grant.number(termAt) {

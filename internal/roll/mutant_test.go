@@ -18,7 +18,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		excuseGo      = "internal/roll/excuse.go"
 		publisherGo   = "internal/roll/publisher.go"
 		horizonGo     = "internal/consensus/leadership/horizon.go"
-		floorGo       = "internal/consensus/leadership/floor.go"
+		canvassGo     = "internal/consensus/leadership/canvass.go"
 		planGo        = "internal/recovery/plan.go"
 		loneClockGo   = "internal/consensus/leadership/loneclock.go"
 		surveyGo      = "internal/recovery/roll.go"
@@ -109,9 +109,9 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a roll that nobody kept binds", inSim, "TestARollThatNoKeeper", "has recovered beside",
 			surveyGo, "c.IsConclusive && len(rolls) > 0", "c.IsConclusive"},
 		{"any old log ends the reserve", inSim, "TestTheReserveOutlastsSeconds", "no answer",
-			floorGo, "millis = n.ceilingClock(millis)", ""},
+			canvassGo, "case isUnanimous:", "case isUnanimous && false:"},
 		{"no old log ends the reserve", inSim, "TestARollbackIntoTheReserve", `P\d`,
-			floorGo, "!restarted && n.floorEndsReserve() && n.everyMemberFollows() {", "true {"},
+			canvassGo, "len(voters) == len(n.otherVoters())", "true"},
 		{"one zone has most keepers", inSim, "TestTimestampsOutlastTheLargest", "no answer",
 			"internal/roll/keepers.go", "range outlastingAnyPlace(chosen)", "range chosen"},
 		{"a thief's labels drop keepers", inRoll, "TestAThiefsLabels", "the thief has",

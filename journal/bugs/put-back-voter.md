@@ -17,8 +17,10 @@ A fifth was like the first, but b also restarted. A process that had yet to hear
 **Cause.** The tally looked only for a leader that was put back, and not for a follower. And floors were taken only if the log was 2 s old.
 
 **Fix.** Every poll reply tells the group's clock, and supports no grant that is over 1.5 s away from it. Gateways check that in proofs too.
-A process supports nobody before it has heard a leader. A voter that has restarted on a shorter log or after 0.8 s, or that a member has not heard for 1.5 s, is in doubt (`leadership/absence.go`). It counts for none of that member's grants, and the two exchange no promises, until others
+A process supports nobody before it has heard a leader. A voter that has restarted on a shorter log or after 0.8 s, or that a member has not heard for 1.5 s, is in doubt. It counts for none of that member's grants, and the two exchange no promises, until others
 have shown the group's present. A leader that needs it for a majority takes floors.
+
+[One rule](../doubt.md) has since replaced the last part.
 
 | other option | why not |
 |---|---|

@@ -1,10 +1,16 @@
-# rare-rollbacks: a member that is put back with its memory can still break the order
+# rare-rollbacks: a voter that was put back elected a leader that lacked commits
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Of 750 fresh seeds of `TestRollbackStorms`, these failed after the fixes of [put-back-voter](put-back-voter.md): 9200400, 9200456, 9200457, 9200580.
 Timestamps went back by up to 2.4 s, and one seed had two leaders in a term.
 
-**Cause.** Not traced. Each earlier fix of this kind left a neighbouring case open, and no model covers those rules, so a model should come before the next fix.
+**Cause.** It is the same in all four, and none breaks an assumption. The victim had restarted since its snapshot, so no echo showed it its future. It voted for a member
+that had missed under 2 s. That leader doubted the victim, but ended the doubt once the third member showed its term. Raft raises the term of a member that refuses its vote,
+so that showed nothing. In three seeds the third member had applied entries that the leader lacked, and in 9200457 it had led in that very term.
 
-**Test.** `TestRareRollbacksKeepTheOrder`, in `groupsim`, is marked as expected to fail.
+**Fix.** [One rule](../doubt.md) replaces the earlier patches: a member counts a peer's word only if it has itself learnt all that was decided before their present contact began.
+That now covers votes, acknowledgements and bounds too.
+
+**Tests.** `groupsim.TestAMemberThatOnlyShowsTheTermDoesNotMakeUpForAVoteInDoubt` failed before, and has a mutant. `TestRollbackStorms` keeps the four seeds, and
+`TestRoughRollbackStorms` is new. `spec/check trace putback/rare-rollbacks` shows it in the model.

@@ -81,8 +81,8 @@
 //     voters need more than that (smalllists.go), and demotion.go says how three become two.
 //   - If members are gone for good, an operator starts a new generation (generation.go).
 //
-// A machine that is put back with its memory keeps its marker. timekeeping.go keeps timestamps in
-// order even then.
+// A machine that is put back with its memory keeps its marker. doubt.go and timekeeping.go keep
+// timestamps in order even then.
 //
 // All of this assumes that at any moment only a minority of the members has an old or copied disk.
 // docs/promises.md gives the exact assumptions, and the cases that no protocol can detect.

@@ -101,6 +101,11 @@ type election struct {
 	// If we come to suspect the leader a moment later, it is answered after all.
 	early   *pb.Message
 	earlyAt time.Duration
+
+	canvass canvass
+	// needsDoubtedSince is since when this member, as a candidate or as the leader, has had a
+	// majority only with voters that are in doubt, most lately at neededDoubtedAt.
+	needsDoubtedSince, neededDoubtedAt time.Duration
 }
 
 // stepElection looks at a Raft message for what it says about leaders and candidates, and then
@@ -139,6 +144,10 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 		if n.retiring {
 			return
 		}
+	}
+	if isBallot(m) {
+		n.keepBallot(p, m)
+		return
 	}
 	n.stepRaft(m)
 }
@@ -202,6 +211,7 @@ func (n *Node) watchLeader() {
 		e.yielded = false
 		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
 		e.inLine = false
+		e.canvass = canvass{}
 		_ = n.raft.Campaign() // It only fails to start, for a learner.
 	}
 }

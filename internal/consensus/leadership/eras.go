@@ -124,7 +124,9 @@ func (n *Node) eraIsDue() bool {
 		return report.Abstains && report.Epoch.Era() == n.state.Era.Number && n.admitted(p)
 	}
 	isStuck := n.lease.IsShortOfTurns() || n.takeover.insisted > maxInsisted
-	return n.floorIsDue() || isStuck || n.lease.Report(n.Now).Abstains ||
+	// An election that has made up for doubts has shown nothing of the old era's promises.
+	isInDoubt := n.leading.makesUpTo > n.knows.asOf
+	return n.floorIsDue() || isStuck || isInDoubt || n.lease.Report(n.Now).Abstains ||
 		slices.ContainsFunc(n.otherVoters(), abstains)
 }
 

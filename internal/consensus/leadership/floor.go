@@ -1,9 +1,6 @@
 package leadership
 
 import (
-	"slices"
-	"time"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -30,14 +27,9 @@ const (
 	// 2026. That is faster than a group can hand IDs out.
 	IDsPerMilli   = 1000
 	idEpochMillis = 1_767_225_600_000
-	// A log is old if its last ceiling was raised over oldLogMillis ago. Even an idle leader raises
-	// one every second.
-	oldLogMillis = 2000
 	// A ceiling that is far ahead of the clock, as after a recovery, creeps on by under 1 ms in
 	// every creepDivisor ms. That is room for 26 million timestamps a second, or ten failovers.
 	creepDivisor = 10
-	// everyMemberWait outlasts the pings by which members find each other after a partition.
-	everyMemberWait = time.Second
 )
 
 // IDFloorAt is the floor for IDs at a time in Unix milliseconds.
@@ -49,63 +41,35 @@ func (s State) LastID() uint64 { return max(s.IDs, IDFloorAt(int64(s.RegroupTerm
 
 // takeFloors sets the floors of a term that is about to open. Every leader but a cluster's first
 // takes one for IDs, which costs nothing. The one for timestamps may have to wait for the storage
-// nodes, so it takes a sign that the log could lack ceilings: this process has restarted, the log
-// is old, or the term is itself a floor that the log has yet to catch up with.
+// nodes, so it takes a sign that the log could lack ceilings: this process has restarted, or the
+// term is itself a floor that the log has yet to catch up with.
 func (n *Node) takeFloors(restarted bool) {
 	if n.state.Ceiling == 0 {
 		return
 	}
-	millis := n.clock.Millis(n.Now)
+	millis := max(n.clock.Millis(n.Now), n.knows.floorMillis)
 	n.leading.idFloor = IDFloorAt(millis)
-	if restarted || n.logIsOld() || n.termIsFloor() {
-		n.leading.tookFloorsAt = n.Now
+	if restarted || n.termIsFloor() {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
 		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
-		if !restarted && n.floorEndsReserve() && n.everyMemberFollows() {
-			millis = n.ceilingClock(millis)
-		}
 		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
 	}
 }
 
-// floorEndsReserve says that the age of the log alone calls for a floor, and that one from the time
-// would stop timestamps until the roll is renewed (horizon.go).
-func (n *Node) floorEndsReserve() bool {
-	millis := n.clock.Millis(n.Now)
-	return n.logIsOld() && !n.termIsFloor() && !n.regrouped && n.ceilingClock(millis) < millis &&
-		len(n.state.Members) >= leastForReserve
-}
-
-// everyMemberFollows says that all have applied this term's first entry. A member that knew of a
-// later horizon could not have done so, and therefore no ceiling has followed the clock past this
-// log's.
-func (n *Node) everyMemberFollows() bool {
-	return !slices.ContainsFunc(n.state.Members, func(m Member) bool {
-		if m.Name == n.self.Name {
-			return false
-		}
-		p := n.peer(m.ID())
-		return p == nil || !n.admitted(p) || p.last.Applied != n.state.position()
-	})
-}
-
-// awaitsEveryMember holds the opening of a term back for a moment, if that may save the reserve.
-func (n *Node) awaitsEveryMember() bool {
-	return n.clock.Running() && n.floorEndsReserve() && !n.everyMemberFollows() &&
-		n.Now-n.leading.electedAt < everyMemberWait
-}
-
-func (n *Node) logIsOld() bool { return n.clock.Millis(n.Now)-n.state.ClockMillis > oldLogMillis }
-
 func (n *Node) termIsFloor() bool { return int64(n.hardState.Term) > n.state.ClockMillis }
 
-// enterFloorTerm makes this member a follower, in a term that is a floor from its time. Raft has no
+// enterFloorTerm makes this member a follower, in a term that is a floor from a time. Raft has no
 // call for that, so it is given a reply from that term.
-func (n *Node) enterFloorTerm() {
+func (n *Node) enterFloorTerm(millis int64) {
 	self := uint64(n.hardState.Voter)
-	term := max(n.hardState.Term+1, uint64(n.clock.Millis(n.Now)+FloorMarginMillis))
-	n.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
+	millis = max(millis, n.state.ClockMillis)
+	term := max(n.hardState.Term+1, uint64(millis+FloorMarginMillis))
+	n.deliver([]*pb.Message{{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term}})
 	n.drainRaft()
+	n.knows.flooredAt = n.Now
+	n.knows.floorMillis = millis
+	n.election.needsDoubtedSince = 0
+	n.election.campaignAt = n.Now
 }
 
 // termFloor is the least term for a regrouping on this log. It believes the participants' wall

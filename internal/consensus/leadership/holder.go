@@ -98,7 +98,7 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 	if report := n.lease.Report(n.Now); report.Epoch == shown && n.lease.Tenure() == nil {
 		s.reply.LeaderClock = report.HolderClock
 	}
-	s.supportEnd = max(n.leaseSupportEnd(), 1)
+	s.supportEnd = inTerm.supportEnd
 	if n.lease.Tenure() == nil {
 		return s
 	}
@@ -110,9 +110,6 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 	}
 	return s
 }
-
-// leaseSupportEnd is when this member's replies stop counting for a holder's grants.
-func (n *Node) leaseSupportEnd() time.Duration { return min(n.supportEnd, n.servedSupportEnd) }
 
 // heardByMajorityAt is like followedAt, whatever the others' terms are.
 func (n *Node) heardByMajorityAt() time.Duration {

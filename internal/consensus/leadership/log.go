@@ -38,6 +38,8 @@ type HardState struct {
 	// Stamp is drawn at random for each write, and copied to the rollback marker. A counter would
 	// not do, since two copies of a disk that have gone different ways can reach the same count.
 	Stamp uint64 `json:"stamp"`
+	// Written is when the write was made. Release 0.1.1 ignores it, and does not write it.
+	Written Moment `json:"written,omitzero"`
 	// Stale records that this disk was found to be out of date. Without it, a reboot would erase
 	// the rollback marker, and the disk would pass for merely unverified.
 	Stale bool `json:"lost,omitempty"`

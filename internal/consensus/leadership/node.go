@@ -115,10 +115,13 @@ type Node struct {
 	// supportEnd is when this member's poll replies stop counting for another member's grants
 	// (timekeeping.go). They do not count before this process has heard a leader.
 	supportEnd time.Duration
-	// servedSupportEnd is the same, but goes only by leaders that had begun to serve.
-	servedSupportEnd time.Duration
 	// lastLed is the latest message that this member has heard from a leader (putback.go).
 	lastLed leadersMessage
+	// paused is the sum of this process's long pauses, and inherited is when its predecessor last
+	// wrote the disk, if it has kept that one's voter ID (contact.go).
+	paused    time.Duration
+	inherited Moment
+	knows     knowledge
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
 	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.
@@ -209,6 +212,7 @@ func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
 		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: n.members()}
 	}
 	if diskState == Verified {
+		n.inherited = log.Written
 		n.startRaft(log)
 		n.lease.Abstain()
 	} else {
@@ -279,6 +283,9 @@ func (n *Node) advanceTime(t Time) {
 		if pause > maxSlack {
 			n.unsettledUntil = t.Now + unsettledFor
 		}
+		if pause > maxGap {
+			n.paused += pause
+		}
 		if pause > longPause {
 			n.clock.Skip(pause)
 			n.wokeAt = t.Now
@@ -300,7 +307,8 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.judgePolls()
 	n.watchLeader()
-	n.judgeReturns()
+	n.countBallots()
+	n.tendDoubts()
 	n.openTerm()
 	n.continueRemoval()
 	n.confirmChanges()

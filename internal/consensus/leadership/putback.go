@@ -50,6 +50,6 @@ func (w *reportedFence) heardFutureOf(grant *PollReply) bool {
 // showsRollback says whether either the grant or the reply comes from a member that was put back.
 // A follower that was may have forgotten the vote with which it deposed the grant's leader. And one
 // that is still in an earlier era has no reading of that leader's own clock.
-func (w *reportedFence) showsRollback(grant *PollReply) bool {
-	return w.heardFutureOf(grant) || timestamp.AreFarApart(w.clockMillis, grant.ClockMillis)
+func (w *reportedFence) showsRollback(grant *PollReply, age time.Duration) bool {
+	return w.heardFutureOf(grant) || timestamp.AreFarApart(w.clockMillis, grant.ClockMillis, age)
 }

@@ -231,9 +231,6 @@ func (n *Node) votersOfGrant(members Members) (voters Voters) {
 		if m.Learner || m.Voter == n.hardState.Voter {
 			continue
 		}
-		if n.isInDoubt(n.peer(m.ID())) {
-			m.Voter |= Uncounted
-		}
 		voters[voters.Len()] = m.Voter
 	}
 	return voters
@@ -301,7 +298,7 @@ func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 	for _, id := range t.grant.Voters[:voters] {
 		for i := range t.count {
 			w := &t.heard[i]
-			if w.from == id && w.supports(&t.grant) && !w.showsRollback(&t.grant) {
+			if w.from == id && w.supports(&t.grant) && !w.showsRollback(&t.grant, age) {
 				supporters++
 				break
 			}

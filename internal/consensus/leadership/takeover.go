@@ -52,6 +52,7 @@ type takeover struct {
 	// them that were made as Raft's leader.
 	claimAt         time.Duration
 	claimed         lease.Epoch
+	claimedAt       time.Duration
 	tries, insisted int
 	// early is the best claim that came while the holder was still trusted. If this member comes to
 	// suspect the holder a moment later, it is promised after all.
@@ -66,14 +67,16 @@ type takeover struct {
 }
 
 // stepLease takes the parts of a message that concern the lease.
-func (n *Node) stepLease(p *peer, m Message) {
+func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 	if n.raft == nil || m.DiskState != Verified {
 		return
 	}
-	n.lease.Hear(lease.VoterID(m.Voter), m.Lease)
-	if n.isInDoubt(p) {
+	n.dropDoubtedWords()
+	if !isOfContact || n.isInDoubt(p) {
+		n.lease.Copy(lease.VoterID(m.Voter), m.Lease)
 		return
 	}
+	n.lease.Hear(lease.VoterID(m.Voter), m.Lease)
 	if m.Promise != nil {
 		n.lease.Count(lease.VoterID(m.Voter), *m.Promise)
 	}
@@ -139,6 +142,9 @@ func (n *Node) tendLease() {
 	} else if n.Now >= t.claimAt {
 		t.tries = 0
 		t.insisted = 0
+		if n.Now-t.claimedAt > upWithin {
+			n.lease.Abandon()
+		}
 	}
 	n.followHolder()
 }
@@ -251,7 +257,7 @@ func (n *Node) shouldInsist() bool {
 }
 
 // mayHoldApart says whether this member's grants could be confirmed, although it does not lead.
-func (n *Node) mayHoldApart() bool { return n.Now < min(n.leaseSupportEnd(), n.endApart()) }
+func (n *Node) mayHoldApart() bool { return n.Now < min(n.supportEnd, n.endApart()) }
 
 func (n *Node) claimLease(insists bool) {
 	t := &n.takeover
@@ -269,6 +275,7 @@ func (n *Node) claimLease(insists bool) {
 		return
 	}
 	t.claimed = claim.Epoch
+	t.claimedAt = n.Now
 	t.claimAt = n.Now + n.claimTime()<<min(t.tries, maxClaimDoublings) + n.jitter(claimSlack)
 	t.tries++
 	n.leaseMoves++

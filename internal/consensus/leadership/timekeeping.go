@@ -20,14 +20,13 @@ import (
 //  2. A leader that has no majority without the members that are ahead of it takes their time, and
 //     ends its term (judgeClocks). If it does have such a majority, then one of those members has
 //     not been put back, so those that are ahead are wrong, and it overrules them.
-//  3. A new leader whose log is older than the time starts above floors (takeFloors in floor.go).
+//  3. A leader that needs b's vote starts above floors (doubt.go and floor.go).
 //
 // A member's kept time leaves out every jump of its monotonic clock, and is never ahead of its wall
 // clock. So a wrong member can move the group's time only if it is needed for a majority, and only
 // by as much as both of its clocks have gained by running fast while it was cut off.
 //
 // Rule 1 leaves out a follower that has heard b lead within the last second. putback.go covers it.
-// Rule 3 leaves out a member that was cut off only a moment ago. absence.go covers that.
 //
 // These rules only add refusals and floors, so the argument in doc.go still uses no clock.
 // journal/members-time-floor.md has the designs that were weighed.
@@ -72,14 +71,11 @@ func (n *Node) tellTime(p *peer, m *Message) {
 
 // hearLeadersClock lets a follower support a leader and follow its clock, unless that is behind. A
 // leader of release 0.1.1 sends no LeaderMillis and would settle no dispute, so it is believed.
-func (n *Node) hearLeadersClock(m Message) {
+func (n *Node) hearLeadersClock(p *peer, m Message) {
 	fromLeader := (m.LeaderMillis != 0 || m.ClockMillis != 0) && m.Term >= n.hardState.Term
 	// A message that has waited in a buffer, while this process was paused, tells the wrong time.
 	recent := n.Now-m.Echo < supportFor
 	if !fromLeader || !recent || n.leading != nil {
-		return
-	}
-	if n.mustCatchUpFirst(m) {
 		return
 	}
 	// Without the round trip, this is the same figure as the leader works out for us.
@@ -90,25 +86,10 @@ func (n *Node) hearLeadersClock(m Message) {
 		n.supportEnd = n.Now
 		return
 	}
-	n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
-	if m.ClockMillis != 0 {
-		n.hearPresent(m)
-		n.servedSupportEnd = max(n.servedSupportEnd, m.Echo+supportFor)
+	if m.ClockMillis != 0 && n.learnFromLeader(p, m) {
+		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 	}
-}
-
-// mustCatchUpFirst says that this follower's clock is far behind the leader's, and that it lacks
-// the leader's term, log or era. It may have been put back, and have forgotten whom it helped to
-// depose. Only its old clock shows that to frontends, so it keeps that until it has the rest.
-func (n *Node) mustCatchUpFirst(m Message) bool {
-	isFarBehind := n.clock.Running() && m.ClockMillis-n.clock.Millis(n.Now) > maxClockLagMillis
-	if !isFarBehind || n.raft == nil {
-		return false
-	}
-	shown, _ := n.lease.Shown()
-	lacksEra := shown.Era() < m.Lease.Epoch.Era()
-	return n.hardState.Term < m.Term || n.log.lastIndex() < m.Applied.Index || lacksEra
 }
 
 // renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so
@@ -116,7 +97,6 @@ func (n *Node) mustCatchUpFirst(m Message) bool {
 func (n *Node) renewOwnSupport() {
 	if n.serving() {
 		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
-		n.servedSupportEnd = n.supportEnd
 	}
 }
 
@@ -187,22 +167,11 @@ func (n *Node) judgeClocks() {
 		}
 		n.clock.Follow(n.Now, n.clock.Millis(n.Now)+step, max(n.clock.SkippedMillis()-step, 0))
 		n.ready.SteppedMillis = step
-		n.enterFloorTerm()
+		// Its replies now tell the right time, but it has yet to learn what it has forgotten.
+		n.supportEnd = 0
+		n.enterFloorTerm(n.clock.Millis(n.Now))
 		return
 	}
-}
-
-// mayHaveForgottenTerms says that the log is old, and that a voter is behind, or has restarted and
-// so keeps no time. That voter may have been put back, and have forgotten terms that storage nodes
-// have seen. If all have restarted, no member could show that.
-func (n *Node) mayHaveForgottenTerms(restarted bool) bool {
-	isBehind := func(p *peer) bool {
-		if restarted {
-			return n.up(p) && p.last.KeptMillis != 0
-		}
-		return n.up(p) && n.clock.Millis(p.heardAt)-p.last.KeptMillis > maxClockLagMillis
-	}
-	return n.logIsOld() && !n.termIsFloor() && slices.ContainsFunc(n.otherVoters(), isBehind)
 }
 
 // wasPutBack says whether a peer answers a message that this process has yet to send. A monotonic

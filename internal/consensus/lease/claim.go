@@ -40,6 +40,9 @@ func (m *Member) Claim(rank Rank, wanted timestamp.Timestamp) (Claim, bool) {
 	return Claim{epoch, wanted}, true
 }
 
+// Abandon gives up this member's claim, if it has one.
+func (m *Member) Abandon() { m.claim = nil }
+
 func (m *Member) mayPromise(epoch Epoch) bool {
 	isInEra := m.takesPart() && m.isVoter(m.self) && epoch.Era() == m.log.Era.Number
 	return isInEra && epoch > m.epoch

@@ -35,6 +35,8 @@ type Report struct {
 	// its monotonic clock at which it is known to have held the lease.
 	Holder      VoterID       `json:"holder,omitempty"`
 	HolderClock time.Duration `json:"clock,omitempty"`
+	// Claims is the epoch of the member's own claim, for as long as that could still win.
+	Claims Epoch `json:"claims,omitempty"`
 	// Abstains says that the member takes no part in that era, since it has restarted.
 	Abstains bool `json:"abstains,omitempty"`
 	// ClosedBy is the entry of a later era, if the member has stored one. Bound is then final.
@@ -128,6 +130,9 @@ func (m *Member) Report(now time.Duration) Report {
 	if m.tenure != nil {
 		r.HolderClock = now
 	}
+	if m.claim != nil && m.claim.epoch > m.epoch {
+		r.Claims = m.claim.epoch
+	}
 	if m.log.Stored.Number > m.log.Era.Number && !r.Abstains {
 		r.ClosedBy = m.log.Stored
 		r.Bound = m.safeBound()
@@ -138,6 +143,15 @@ func (m *Member) Report(now time.Duration) Report {
 // Hear takes another member's report. Reports may come late, twice, or out of order.
 func (m *Member) Hear(from VoterID, r Report) {
 	m.handover.hear(from, r)
+	m.Copy(from, r)
+	if m.tenure != nil && r.Epoch == m.epoch && r.Holder != 0 && m.isVoter(from) {
+		m.tenure.noted[from] = max(m.tenure.noted[from], r.Bound)
+		m.applyLimit()
+	}
+}
+
+// Copy takes the epoch and the bound from a report, but does not count on its sender to keep them.
+func (m *Member) Copy(from VoterID, r Report) {
 	if r.Epoch.Era() != m.log.Era.Number || !m.takesPart() || !m.isVoter(from) {
 		return
 	}
@@ -150,9 +164,27 @@ func (m *Member) Hear(from VoterID, r Report) {
 	m.holder = r.Holder
 	m.holderClock = max(m.holderClock, r.HolderClock)
 	m.bound = max(m.bound, r.Bound)
+}
+
+// Covers says that a report, which has been heard, shows no epoch or bound that this member lacks.
+func (m *Member) Covers(r Report) bool {
+	switch {
+	case max(r.Epoch, r.Claims) > m.epoch:
+		return false
+	case r.Epoch == 0 || r.Epoch.Era() < m.epoch.Era():
+		return true
+	}
+	// Only an epoch that has been won is known to lie above the bounds of earlier ones.
+	return m.holder != 0 && (r.Epoch < m.epoch || r.Bound <= m.bound)
+}
+
+// Forget stops counting on the promise and the bound that a voter has given, and may have lost.
+func (m *Member) Forget(voter VoterID) {
+	if m.claim != nil && slices.Contains(m.claim.promised, voter) {
+		m.claim = nil
+	}
 	if m.tenure != nil {
-		m.tenure.noted[from] = max(m.tenure.noted[from], r.Bound)
-		m.applyLimit()
+		delete(m.tenure.noted, voter)
 	}
 }
 

@@ -87,9 +87,6 @@ func checkGrantsVoters(m *Member, sent *pb.Message) {
 		return
 	}
 	voters := m.termReply().Voters
-	for i := range voters {
-		voters[i] &^= leadership.Uncounted // Without the mark, even more sets would be a majority.
-	}
 	named := voters[:voters.Len()]
 	log := m.node.RecoveryInfo(m.node.Time).Log
 	for _, list := range []leadership.Members{log.Base.Members, log.Last().Members} {

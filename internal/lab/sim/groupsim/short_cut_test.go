@@ -130,15 +130,18 @@ func TestAVoterThatHasBeenAwayIsPromisedNothing(t *testing.T) {
 
 // A heartbeat would make the voter rejoin, so only the leader's pings reach it.
 func TestAVoterThatRestartsOnAShorterLogIsInDoubt(t *testing.T) {
-	play(t, 3, func(s scene) {
-		a, b, c := s.three()
+	playAtEachLevel(t, 3, func(s scene) {
+		_, b, c := s.three()
 		old := b.SaveDisk()
 		s.Run(3 * time.Second)
 		s.loses = func(_, _ *Member, m leadership.Message) bool { return m.Raft != nil }
 		s.putBackWithMarker(b, old, c)
 		s.Run(20 * time.Millisecond)
-		if voters := a.termReply().Voters; voters[1] != old.Voter|leadership.Uncounted {
-			t.Fatalf("it is not in doubt, and the voters are %v", voters)
+		counts := func() bool {
+			return b.serving.ReplyToPoll(b.monotonic(), leadership.TermCheck).From != 0
+		}
+		if s.RunUntil(time.Second, counts) {
+			t.Fatal("it is not in doubt, since its replies count")
 		}
 	})
 }
