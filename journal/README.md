@@ -30,6 +30,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
 | [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
+| [zones](zones.md) | How gateways keep to their zone, where the leader goes, and what a far site costs. |
 | [cheaper-client](cheaper-client.md) | Why callers read each other's answers, and why a retry is timed by the kernel. |
 | [retries-in-a-failover](retries-in-a-failover.md) | When frontends and gateways ask again while the leader is replaced. |
 | [everything-at-once](everything-at-once.md) | How gateways, routes and storage nodes are measured together, and where each figure started. |
