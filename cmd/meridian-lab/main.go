@@ -30,6 +30,7 @@ type benchCmd struct {
 	All benchAllCmd `cmd:"" help:"Measure gateways, routes and storage nodes at once, through events."`
 
 	Calls  benchCallsCmd  `cmd:"" help:"Time each thing that a user calls, one call at a time."`
+	Zones  benchZonesCmd  `cmd:"" help:"Time whole transactions in three zones, before and after one freezes."`
 	Caller benchCallerCmd `cmd:"" help:"Time callers that block on timestamps in a busy gateway."`
 
 	Bank benchBankCmd `cmd:"" help:"Move money between accounts, and check the balances."`

@@ -1,6 +1,6 @@
 // Package calls times what one user calls, on an otherwise idle cluster of real processes under
 // TLS, and checks each answer. Run makes one call at a time. Caller is one gateway in which many
-// goroutines block on timestamps.
+// goroutines block on timestamps. InZones spreads the cluster over zones.
 package calls
 
 import (
@@ -51,11 +51,11 @@ type call struct {
 	do   func(context.Context) error
 }
 
-func (c call) measure(ctx context.Context) (Timing, error) {
+func (c call) measure(ctx context.Context, length time.Duration) (Timing, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var took []time.Duration
-	for first := time.Now(); len(took) < minCalls || time.Since(first) < timeEach; {
+	for first := time.Now(); len(took) < minCalls || time.Since(first) < length; {
 		began := time.Now()
 		if err := c.do(ctx); err != nil {
 			return Timing{}, fmt.Errorf("%s: %w", c.name, err)
@@ -78,7 +78,7 @@ func Run(ctx context.Context, config cluster.Config) (timings []Timing, err erro
 		}
 		defer app.close()
 		for _, each := range slices.Concat(app.calls(), admin.calls()) {
-			timing, err := each.measure(ctx)
+			timing, err := each.measure(ctx, timeEach)
 			if err != nil {
 				return err
 			}
