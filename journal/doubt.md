@@ -38,6 +38,7 @@ Nobody can see T. But a rollback of 2 s moves the offset between two processes' 
 - A poll that reached the victim 0.5 s after it reached the leader hid 0.5 s of the rollback. The tolerance now shrinks as a check ages, and one of over 1.9 s must be made again.
 - A second reading, by a model with a storm of its own, found an older hole. After a floor, a member whose committed entries were lost still acknowledged them, since Raft
   does not compare those, and so it seemed to have stored a new era. An acknowledgement now names its entry's term.
+- The same reading found a leader that was put back and then corrected its time by the wall clocks, after which its replies counted. A wall clock is now a word like any other.
 - A quick restart must not end a contact, or it would cost an election beside a dead member. Each write therefore records its process and running time.
 
 ## What it costs

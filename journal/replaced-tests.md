@@ -1020,4 +1020,6 @@ Tests of the disk, lanes, questions, attestation and the registry [moved with th
 In `groupsim`, the seeds of `TestRareRollbacksKeepTheOrder` have moved into `TestRollbackStorms`. `TestAVoterThatRestartsOnAShorterLogIsInDoubt` looked for a mark that no longer
 exists, and now requires at both levels that the voter's replies do not count. The mutants of the [replaced patches](doubt.md), two of them in package `roll`, now remove the part of the rule that does the same job.
 `open-in-a-dispute` and `support-before-the-floor` went with their safeguards, which the rule makes needless.
+`TestARollbackIntoTheReserveKeepsTheOrder` and `TestAMemberThatIsPutBackAndRestartedRepeatsNoFence` required b and c to serve, and lose commits, although c had heard b since the snapshot.
+They now cut that link. Three more tests hide that new proof, so that they still reach their own safeguards.
 Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. No second reader has seen this.

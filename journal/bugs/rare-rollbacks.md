@@ -12,5 +12,8 @@ so that showed nothing. In three seeds the third member had applied entries that
 **Fix.** [One rule](../doubt.md) replaces the earlier patches: a member counts a peer's word only if it has itself learnt all that was decided before their present contact began.
 That now covers votes, acknowledgements and bounds too.
 
+The victim is also told more surely. An echo showed it its future only in the same process, and only until its clock had passed that moment. So commits could be lost although a member
+had heard it since the snapshot. Members now remember what each voter ID has applied, and one that lacks it rejoins (`TestAVoterThatHasBeenHeardSinceItsSnapshotLosesNoCommit`).
+
 **Tests.** `groupsim.TestAMemberThatOnlyShowsTheTermDoesNotMakeUpForAVoteInDoubt` failed before, and has a mutant. `TestRollbackStorms` keeps the four seeds, and
 `TestRoughRollbackStorms` is new. `spec/check trace putback/rare-rollbacks` shows it in the model.

@@ -87,8 +87,9 @@ func (n *Node) countBallots() {
 		n.stepRaft(b.vote)
 	}
 	n.drainRaft()
-	if n.leading != nil {
+	if n.leading != nil && makesUpTo != 0 {
 		n.leading.makesUpTo = makesUpTo
+		n.supportEnd = 0 // It will set its clock before it has made up for what it may lack.
 	}
 }
 

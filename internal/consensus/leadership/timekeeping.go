@@ -178,7 +178,24 @@ func (n *Node) judgeClocks() {
 // clock never goes back, so the process has been put back with its memory, and a peer has heard its
 // forgotten future. That is proof, and not a suspicion, so the member rejoins with a stale disk.
 func (n *Node) wasPutBack(m Message) bool {
-	return m.ToIncarnation == n.incarnation && (m.Echo > n.Now || n.lacksAcknowledged(m.Raft))
+	// If the group has gone on without those entries, it is the sender that must rejoin.
+	lacksApplied := n.raft != nil && m.HadApplied.Index > n.log.lastIndex() &&
+		m.HadApplied.Term >= n.state.IndexTerm
+	return m.ToIncarnation == n.incarnation &&
+		(m.Echo > n.Now || lacksApplied || n.lacksAcknowledged(m.Raft))
+}
+
+// noteApplied keeps a proof that outlasts an echo, which is of no use once the peer has restarted
+// or its clock has passed it. It must see each header before that is recorded.
+func (p *peer) noteApplied(h Header) {
+	if h.Voter != p.last.Voter {
+		p.hadApplied = Position{}
+	}
+	tellsRebasing := h.LastIndex != 0 || h.LeaderMillis != 0 // Release 0.1.1 does not.
+	isStored := h.DiskState == Verified && tellsRebasing && !h.Rebasing
+	if isStored && h.Applied.compare(p.hadApplied) > 0 {
+		p.hadApplied = h.Applied
+	}
 }
 
 // lacksAcknowledged is the same proof, where that future belonged to a later process. The commit

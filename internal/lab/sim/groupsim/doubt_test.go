@@ -14,6 +14,12 @@ func (m *Member) repliesCount() bool {
 
 func (m *Member) isInFloorTerm() bool { return m.serving.Fence().Term > epochMillis }
 
+// hideWhatWasApplied keeps a member that is put back from being told so, as when it has caught up
+// with another member first.
+func (w *World) hideWhatWasApplied() {
+	w.rewrites = func(_, _ *Member, m *leadership.Message) { m.HadApplied.Index = 0 }
+}
+
 // Member c misses a handover between a and b. Then b is put back, and elects c. Nobody dies, so a
 // soon shows c's term, although it has applied entries that c lacks.
 func TestAMemberThatOnlyShowsTheTermDoesNotMakeUpForAVoteInDoubt(t *testing.T) {
@@ -22,6 +28,7 @@ func TestAMemberThatOnlyShowsTheTermDoesNotMakeUpForAVoteInDoubt(t *testing.T) {
 		s := scene{w, t}
 		a, b, c := s.three()
 		_, earlier, _ := scene{snapshot, t}.three()
+		w.hideWhatWasApplied()
 		b.Kill()
 		b.Start()
 		w.Run(3 * time.Second)
@@ -153,6 +160,7 @@ func TestAMemberWhoseLogHasForkedCommitsNothing(t *testing.T) {
 		s := scene{w, t}
 		a, b, c := s.three()
 		_, earlier, _ := scene{snapshot, t}.three()
+		w.hideWhatWasApplied()
 		for range 100 {
 			s.store("only a and b have this", 1)
 			w.Run(25 * time.Millisecond)
@@ -219,4 +227,51 @@ func TestARestartedLeaderTakesItsFloorFromItsVotersTime(t *testing.T) {
 		s.putBackWithMarker(b, old, c)
 		s.mustServe(2 * time.Second)
 	})
+}
+
+// Only a and b have the last commit. But c has heard b since the snapshot, although in a later
+// process, so the two must wait for a.
+func TestAVoterThatHasBeenHeardSinceItsSnapshotLosesNoCommit(t *testing.T) {
+	playAtEachLevel(t, 3, func(s scene) {
+		a, b, c := s.three()
+		old := b.SaveDisk()
+		s.Run(time.Second)
+		s.Isolate(c)
+		s.reserve()
+		s.Run(2 * time.Second)
+		s.putBackWithMarker(b, old, a)
+		s.Run(2 * time.Second)
+		a.Start()
+		s.mustAllVoteIn(1)
+	})
+}
+
+// Member a is put back to when it led, and its wall clock is set. The deposed b then gives it a
+// second wall clock, by which it could correct its time.
+func TestALeaderThatIsPutBackTakesNoTimeFromTheWallClocks(t *testing.T) {
+	for seed, level := range seedsAtEachLevel(3) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(6 * time.Second) })
+		s := scene{w, t}
+		a, b, c := s.three()
+		s.handOver(b)
+		w.Run(3 * time.Second)
+		w.Isolate(b)
+		w.Run(150 * time.Millisecond)
+		c.Kill()
+		a.putBackTo(snapshot.Leader(), time.Millisecond)
+		a.WallOffset = 0
+		s.loses = func(_, _ *Member, m leadership.Message) bool { return m.Raft != nil }
+		// This stands for a leader that has not heard a since the snapshot.
+		s.rewrites = func(_, to *Member, m *leadership.Message) {
+			if to == a {
+				m.Echo = a.monotonic()
+				m.EchoAge = 0
+			}
+		}
+		w.Heal()
+		w.Run(time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("level %d, seed %d: %s", level, seed, strings.Join(v, "\n"))
+		}
+	}
 }

@@ -22,6 +22,7 @@ func TestAFollowerThatIsPutBackToAnEarlierProcessRejoins(t *testing.T) {
 		b.Kill()
 		b.Start()
 		w.Run(3 * time.Second)
+		w.hideWhatWasApplied()
 		b.putBackTo(earlier, 0)
 		w.Run(time.Second)
 		if b.disk.Voter == voter {

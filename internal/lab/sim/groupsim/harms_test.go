@@ -27,6 +27,7 @@ var harms = map[string][]string{
 		"time-before-the-log", "voters-past-overlooked",
 		"absent-voter-counts", "absent-voter-elects", "return-not-noted",
 		"support-from-the-start", "late-poll-overlooked", "forked-voter-commits",
+		"applied-entries-overlooked", "steer-by-a-doubted-clock",
 		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
 		"floor-by-a-paused-clock", "id-floor-adds-up", "keep-old-evidence",
 		"no-floor-if-time-was-kept", "not-highest-term", "promise-not-durable",

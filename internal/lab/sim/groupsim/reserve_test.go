@@ -180,6 +180,7 @@ func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
 		setDown(true, s.keepers...)
 		s.Run(45 * time.Second)
 		old := b.SaveDisk()
+		s.Cut(b, c) // Otherwise c would make it rejoin.
 		s.Run(time.Second)
 		s.Isolate(c)
 		setDown(false, s.keepers...)

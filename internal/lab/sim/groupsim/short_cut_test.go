@@ -128,13 +128,15 @@ func TestAVoterThatHasBeenAwayIsPromisedNothing(t *testing.T) {
 	})
 }
 
-// A heartbeat would make the voter rejoin, so only the leader's pings reach it.
+// A heartbeat would make the voter rejoin, so only the leader's pings reach it, and those do
+// not say what it had applied.
 func TestAVoterThatRestartsOnAShorterLogIsInDoubt(t *testing.T) {
 	playAtEachLevel(t, 3, func(s scene) {
 		_, b, c := s.three()
 		old := b.SaveDisk()
 		s.Run(3 * time.Second)
 		s.loses = func(_, _ *Member, m leadership.Message) bool { return m.Raft != nil }
+		s.hideWhatWasApplied()
 		s.putBackWithMarker(b, old, c)
 		s.Run(20 * time.Millisecond)
 		counts := func() bool {

@@ -19,6 +19,7 @@ func TestAVoterThatIsPutBackDoesNotLendTheSuccessorsTimeToTheDeposedLeader(t *te
 		scene{w, t}.letOnlyStand(b)
 		w.Isolate(a)
 		w.Run(200 * time.Millisecond)
+		w.hideWhatWasApplied()
 		c.putBackTo(earlier, 0)
 		clock := func() int64 { return c.serving.ReplyToPoll(c.monotonic(), 0).ClockMillis }
 		before := clock()

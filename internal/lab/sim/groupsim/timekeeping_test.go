@@ -251,6 +251,7 @@ func TestAMemberThatIsPutBackAndRestartedRepeatsNoFence(t *testing.T) {
 			a, b, c := s.three()
 			old := b.SaveDisk()
 			if lags {
+				s.Cut(b, c) // Otherwise c would make it rejoin.
 				s.Run(time.Second)
 			}
 			s.Isolate(c)
