@@ -129,6 +129,7 @@ func (c *handshakeConn) takeTurn() error {
 	// A goroutine that another has woken inherits its processor. A chain of handshakes would keep
 	// that from the global run queue for 10 ms.
 	runtime.Gosched()
+	c.turns.turnstile.Pass()
 	return err
 }
 

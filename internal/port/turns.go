@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const tooManyRemedy = "find out who opens so many connections, " +
@@ -22,7 +24,7 @@ var (
 const placesPerTurn = 2048
 
 // longQueue is more handshakes than wait together unless a fleet is connecting.
-const longQueue = 32
+const longQueue = 4
 
 // turns decides which TLS handshakes may compute. It is safe for concurrent use.
 //
@@ -31,6 +33,8 @@ const longQueue = 32
 type turns struct {
 	// places bounds the new handshakes in each queue.
 	places int
+	// turnstile is passed at the start of each turn.
+	turnstile *workgate.Turnstile
 
 	mu              sync.Mutex
 	free            int

@@ -15,8 +15,10 @@ type turnstiles struct{ reads, writes *workgate.Turnstile }
 // KeepRunQueuesShort makes all connections but those of members pass a turnstile after each read,
 // and before each write that may block. Call it before Serve.
 func (p *Port) KeepRunQueuesShort() {
-	p.conns.turnstiles = turnstiles{workgate.NewTurnstile(), workgate.NewTurnstile()}
-	p.conns.newcomers = workgate.NewTurnstile()
+	lulls := new(workgate.Lulls)
+	p.conns.turnstiles = turnstiles{lulls.NewTurnstile(), lulls.NewTurnstile()}
+	p.handshakes.turnstile = lulls.NewTurnstile()
+	p.conns.newcomers = lulls.NewTurnstile()
 }
 
 // turnstilesOf exempts members, whose few connections carry Raft.

@@ -3,8 +3,8 @@ package workgate
 import "runtime"
 
 // ticketsPerRound keeps the run queues from growing. A busy processor takes from the global queue
-// once in 61 goroutines, and one read from a connection can lead to three or four of those.
-const ticketsPerRound = 8
+// once in 61 goroutines. With 8, reads waited for 150 ms on average beside handshakes.
+const ticketsPerRound = 32
 
 // Turnstile lets ticketsPerRound goroutines pass for each trip that one of them makes through Go's
 // global run queue. That trip is immediate while a processor is idle, and otherwise takes as long
@@ -13,11 +13,13 @@ const ticketsPerRound = 8
 type Turnstile struct {
 	// tickets has the rest of the present round. Its last ticket is true.
 	tickets chan bool
+	// lulls may be nil.
+	lulls *Lulls
 }
 
 // NewTurnstile returns a turnstile at which nobody waits.
 func NewTurnstile() *Turnstile {
-	t := &Turnstile{make(chan bool, ticketsPerRound)}
+	t := &Turnstile{tickets: make(chan bool, ticketsPerRound)}
 	t.beginRound()
 	return t
 }
@@ -35,8 +37,12 @@ func (t *Turnstile) Pass() {
 		return
 	}
 	isLast := <-t.tickets
-	if isLast {
-		runtime.Gosched()
-		t.beginRound()
+	if !isLast {
+		return
 	}
+	runtime.Gosched()
+	if t.lulls != nil {
+		t.lulls.awaitIfDue()
+	}
+	t.beginRound()
 }

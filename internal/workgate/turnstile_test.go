@@ -28,7 +28,7 @@ func TestFewOfThousandsOfWokenGoroutinesRunBeforeOneInTheGlobalQueue(t *testing.
 	close(woken)
 	for before := served.Load(); before < callers; before = served.Load() {
 		runtime.Gosched()
-		if ahead := served.Load() - before; ahead > 25*ticketsPerRound {
+		if ahead := served.Load() - before; ahead > 200 {
 			t.Fatalf("%d callers went ahead", ahead)
 		}
 	}
