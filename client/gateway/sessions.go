@@ -137,6 +137,9 @@ func (s *sessions) connectSeedsAndMembers(now time.Duration) {
 	}
 }
 
+// IsStalled says that nobody answers, so that the gateway wants every session that it can get.
+func (g *Gateway[T]) IsStalled() bool { return g.choice.sessions.stalled }
+
 // widen opens a session with one more frontend, drawn from all that the gateway has heard of.
 func (s *sessions) widen(now time.Duration) {
 	s.stalled = true

@@ -1,0 +1,55 @@
+package client
+
+// When a member returns, every gateway wants a session with it again. If all asked at once, their
+// handshakes would take its processors and its network for seconds, just as it begins to serve. A
+// gateway that has two other members is in no hurry, so it first waits for a random time.
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// The longest wait is spreadPerMessage for each message that the frontends answer in a second,
+	// so a small or idle fleet hardly waits. In maxSpread, 10,000 handshakes take two cores.
+	spreadPerMessage = 25 * time.Microsecond
+	maxSpread        = 8 * time.Second
+	// A waiting gateway looks this often whether it still has its other members.
+	hurryCheckEvery = 250 * time.Millisecond
+)
+
+// awaitTurnToConnect comes before each attempt to open a session.
+func (c *Client) awaitTurnToConnect(ctx context.Context, addr string) {
+	began := time.Now()
+	place := rand.Float64()
+	for ctx.Err() == nil {
+		left := time.Duration(place*float64(c.spreadFor(addr))) - time.Since(began)
+		if left <= 0 {
+			return
+		}
+		time.Sleep(min(left, hurryCheckEvery))
+	}
+}
+
+// spreadFor is zero unless addr is a member's, and the gateway is served well without it.
+func (c *Client) spreadFor(addr string) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var isMember bool
+	var otherMembers, messages int
+	for _, listing := range c.links.listings {
+		messages += listing.Messages
+		if !listing.Member {
+			continue
+		}
+		isMember = isMember || listing.Addr == addr
+		if link := c.links.linkTo(listing.Addr); link != nil && link.Session() != nil {
+			otherMembers++
+		}
+	}
+	if !isMember || otherMembers < 2 || c.gateway.IsStalled() {
+		return 0
+	}
+	return min(time.Duration(messages)*spreadPerMessage, maxSpread)
+}
