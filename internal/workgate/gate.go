@@ -24,19 +24,21 @@ const (
 	Dashboard
 	// Endorsements are for callers that reach no second member (package revocation).
 	Endorsements
+	// LookupFrames are the fast lane's. They would wait for a second behind a storm of Lookups.
+	LookupFrames
 	classCount
 )
 
 // weights says how classes that all have work waiting share the budget.
 var weights = [classCount]int{
 	Heartbeats: 64, Reports: 8, Lookups: 4, RouteChanges: 4, RoutePages: 1, Dashboard: 1,
-	Endorsements: 1,
+	Endorsements: 1, LookupFrames: 8,
 }
 
 func (c Class) String() string {
 	return [...]string{
 		"heartbeats", "reports", "lookups", "route_changes", "route_pages", "dashboard",
-		"endorsements",
+		"endorsements", "lookup_frames",
 	}[c]
 }
 

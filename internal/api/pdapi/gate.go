@@ -109,8 +109,11 @@ func workOf(ctx context.Context, request any) workgate.Work {
 		routes := len(request.Keys) + len(request.PrevKeys) + len(request.Ids)
 		work.Cost += time.Duration(routes) * routeCost
 	case *wrapperspb.BytesValue:
-		frames, _ := splitFrames(request.Value) // A single key may pass for none.
-		work.Cost += time.Duration(keysIn(frames...)) * forwardedKeyCost
+		if method, _ := grpc.Method(ctx); method != lookUpKey {
+			frames, _ := splitFrames(request.Value) // The handler refuses a malformed one.
+			work.Class = workgate.LookupFrames
+			work.Cost += time.Duration(keysIn(frames...)) * forwardedKeyCost
+		}
 	case interface{ GetLimit() int32 }:
 		routes := request.GetLimit()
 		if routes <= 0 {

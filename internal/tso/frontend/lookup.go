@@ -90,7 +90,7 @@ func (s *lookups) take(f fastlane.Frame) {
 		l.refuse(fastlane.LookupFailed, errTooManyLookups)
 		return
 	}
-	work := workgate.Work{Class: workgate.Lookups, Owner: s.owner, Cost: lookupCost}
+	work := workgate.Work{Class: workgate.LookupFrames, Owner: s.owner, Cost: lookupCost}
 	for range fastlane.Keys(l.keys) {
 		work.Cost += lookupKeyCost
 	}

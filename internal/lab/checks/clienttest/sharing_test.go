@@ -53,7 +53,7 @@ func TestAGatewayWithARouterMakesOneConnectionToEachMember(t *testing.T) {
 
 // lookupsAt counts the lookups that have passed a server's work gate.
 func lookupsAt(t *testing.T, group *cluster.Cluster, server *cluster.Node) float64 {
-	const series = `meridian_gated_work_total{class="lookups",outcome="started"}`
+	const series = `meridian_gated_work_total{class="lookup_frames",outcome="started"}`
 	count, err := group.Metric(labtest.Context(t), server, series)
 	labtest.Must(t, err)
 	return count
