@@ -8,6 +8,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/ledgerline/meridian/client/gateway"
 )
 
 const (
@@ -36,19 +38,29 @@ func (c *Client) awaitTurnToConnect(ctx context.Context, addr string) {
 func (c *Client) spreadFor(addr string) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.gateway.IsStalled() {
+		return 0
+	}
+	return spreadAmong(c.links.listings, addr, func(other string) bool {
+		link := c.links.linkTo(other)
+		return link != nil && link.Session() != nil
+	})
+}
+
+func spreadAmong(listings []gateway.Listing, addr string, isUp func(string) bool) time.Duration {
 	var isMember bool
 	var otherMembers, messages int
-	for _, listing := range c.links.listings {
+	for _, listing := range listings {
 		messages += listing.Messages
 		if !listing.Member {
 			continue
 		}
 		isMember = isMember || listing.Addr == addr
-		if link := c.links.linkTo(listing.Addr); link != nil && link.Session() != nil {
+		if isUp(listing.Addr) {
 			otherMembers++
 		}
 	}
-	if !isMember || otherMembers < 2 || c.gateway.IsStalled() {
+	if !isMember || otherMembers < 2 {
 		return 0
 	}
 	return min(time.Duration(messages)*spreadPerMessage, maxSpread)
