@@ -9,7 +9,6 @@ package workgate
 
 import (
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,11 +25,9 @@ const (
 
 // Lulls makes turnstiles stop together. The zero value is ready, and is safe for concurrent use.
 type Lulls struct {
-	// lastAt is when the last lull came or was given up, as the time since processStart.
-	lastAt atomic.Int64
+	// lastAt is when the last lull came or was given up.
+	lastAt Moment
 }
-
-var processStart = time.Now()
 
 // NewTurnstile returns a turnstile that keeps these lulls.
 func (l *Lulls) NewTurnstile() *Turnstile {
@@ -41,14 +38,11 @@ func (l *Lulls) NewTurnstile() *Turnstile {
 
 // awaitIfDue returns once any turnstile has lately seen the run queues empty.
 func (l *Lulls) awaitIfDue() {
-	began := time.Since(processStart)
-	for now := began; now-time.Duration(l.lastAt.Load()) > lullEvery; {
-		if now-began > maxLullWait || runnableGoroutines() == 0 {
-			l.lastAt.Store(int64(now))
+	for began := time.Now(); time.Since(l.lastAt.Get()) > lullEvery; time.Sleep(lullPoll) {
+		if time.Since(began) > maxLullWait || runnableGoroutines() == 0 {
+			l.lastAt.Set(time.Now())
 			return
 		}
-		time.Sleep(lullPoll)
-		now = time.Since(processStart)
 	}
 }
 

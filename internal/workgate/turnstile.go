@@ -1,33 +1,52 @@
 package workgate
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
-// ticketsPerRound keeps the run queues from growing. A busy processor takes from the global queue
-// once in 61 goroutines. With 8, reads waited for 150 ms on average beside handshakes.
-const ticketsPerRound = 32
+const (
+	// A round is halved after one that has taken over longRound, and otherwise grows by minTickets
+	// (AIMD). During a garbage collection, a goroutine that passes costs ten times what it usually
+	// does. maxTickets is below the 61 goroutines after which a busy processor takes one from the
+	// global queue.
+	minTickets = 4
+	maxTickets = 32
+	longRound  = time.Millisecond
+)
 
-// Turnstile lets ticketsPerRound goroutines pass for each trip that one of them makes through Go's
+// Turnstile lets a round of goroutines pass for each trip that the last of them makes through Go's
 // global run queue. That trip is immediate while a processor is idle, and otherwise takes as long
-// as Raft would wait. So a turnstile needs no clock and no estimate of costs, and leaves no
-// processor idle. It is safe for concurrent use, and a nil one is open.
+// as Raft would wait. So a turnstile needs no estimate of costs. It is safe for concurrent use, and
+// a nil one is open.
 type Turnstile struct {
 	// tickets has the rest of the present round. Its last ticket is true.
 	tickets chan bool
+	// These are the size and the start of that round. They belong to whoever has its last ticket.
+	size    int
+	beganAt time.Time
 	// lulls may be nil.
 	lulls *Lulls
 }
 
 // NewTurnstile returns a turnstile at which nobody waits.
 func NewTurnstile() *Turnstile {
-	t := &Turnstile{tickets: make(chan bool, ticketsPerRound)}
+	t := &Turnstile{tickets: make(chan bool, maxTickets)}
 	t.beginRound()
 	return t
 }
 
 func (t *Turnstile) beginRound() {
-	for ticket := 1; ticket <= ticketsPerRound; ticket++ {
-		t.tickets <- ticket == ticketsPerRound
+	if time.Since(t.beganAt) > longRound {
+		t.size = max(t.size/2, minTickets)
+	} else {
+		t.size = min(t.size+minTickets, maxTickets)
 	}
+	t.beganAt = time.Now()
+	for range t.size - 1 {
+		t.tickets <- false
+	}
+	t.tickets <- true
 }
 
 // Pass is for a goroutine that may have been woken together with thousands of others. It waits only
