@@ -42,7 +42,7 @@ type turns struct {
 	// wasMembers says that the last turn to be handed on went to the members' queue.
 	wasMembers bool
 	// backlogAt is when a new handshake last found longQueue others waiting.
-	backlogAt time.Time
+	backlogAt workgate.Moment
 }
 
 // turnQueue has lists of channels, each of which is closed to give its handshake a turn.
@@ -87,7 +87,7 @@ func (t *turns) take(c claim) error {
 		}
 		line = &queue.fresh
 		if line.Len() >= longQueue {
-			t.backlogAt = time.Now()
+			t.backlogAt.Set(time.Now())
 		}
 		queue.freshByHost[c.host]++
 		defer queue.forget(c.host)
@@ -127,11 +127,7 @@ func (t *turns) release() {
 }
 
 // BacklogAt is when handshakes last had to wait in a long queue.
-func (p *Port) BacklogAt() time.Time {
-	p.handshakes.mu.Lock()
-	defer p.handshakes.mu.Unlock()
-	return p.handshakes.backlogAt
-}
+func (p *Port) BacklogAt() time.Time { return p.handshakes.backlogAt.Get() }
 
 // hasRoom keeps half of the places for hosts that have none, so that one host cannot take them all.
 func (q *turnQueue) hasRoom(host netip.Addr, places int) bool {

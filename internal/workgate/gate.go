@@ -102,7 +102,7 @@ type Gate struct {
 	lastWait [classCount]time.Duration
 	counts   [classCount]Counts
 	// backlogAt is when work last started that had waited for longWait.
-	backlogAt time.Time
+	backlogAt Moment
 }
 
 // Counts says what has become of one class's work since the process started.
@@ -172,16 +172,12 @@ func (g *Gate) pay(work Work, waited time.Duration) {
 	g.lastWait[work.Class] = waited
 	g.counts[work.Class].Started++
 	if waited >= longWait {
-		g.backlogAt = g.refilledAt
+		g.backlogAt.Set(g.refilledAt)
 	}
 }
 
 // BacklogAt is when there was last more work than the budget allowed.
-func (g *Gate) BacklogAt() time.Time {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.backlogAt
-}
+func (g *Gate) BacklogAt() time.Time { return g.backlogAt.Get() }
 
 // drain runs for as long as any work is parked.
 func (g *Gate) drain() {

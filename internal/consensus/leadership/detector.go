@@ -267,6 +267,9 @@ func (n *Node) leaderIgnoresPolls() bool {
 		patience = patience * 2 / 3
 	}
 	patience += leader.minRoundTrip()
+	if max(n.doubtedFor(), d.lag.excess) < n.leastPatience() {
+		return false
+	}
 	return (d.verdict == lagging && n.holderPeer() == leader) || n.doubtedFor() > patience
 }
 

@@ -200,6 +200,7 @@ func (n *Node) watchLeader() {
 	if n.idle() {
 		timeout += 2 * idleTickEvery
 	}
+	timeout = max(timeout, n.leastPatience())
 	ignoresPolls := n.leaderIgnoresPolls()
 	alone := n.majority() == 1 && e.leader == 0
 	if !e.suspecting && (ignoresPolls || n.Now-e.heardLeader > timeout || alone) {

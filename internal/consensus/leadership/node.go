@@ -98,6 +98,8 @@ type Node struct {
 	election election
 	detector detector
 	calls    callability
+	// hasBacklog is from ObserveBacklog.
+	hasBacklog bool
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.

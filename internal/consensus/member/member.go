@@ -53,7 +53,7 @@ type Config struct {
 	XDPDevice string
 }
 
-// Queue tells when it was last long.
+// Queue tells when it was last long. The member's loop asks, so it must take no lock.
 type Queue interface{ BacklogAt() time.Time }
 
 const (
@@ -221,6 +221,7 @@ func (m *Member) run(ctx context.Context) {
 				(<-m.events)(m.time())
 			}
 			m.node.ObservePolls(m.time(), m.frontend.Polls())
+			m.node.ObserveBacklog(m.hasBacklog())
 			m.node.Tick(m.time())
 		case <-housekeeping.C:
 			m.closeIdleOutboxes()
