@@ -10,10 +10,6 @@ package frontend
 // delays that gateways report, which show the queues in network cards and tunnels. The interval
 // only ever costs time, so no wrong signal can cause a wrong answer. journal/pacing.md has the
 // measurements behind the numbers.
-//
-// That controller sees only a queue that stands. Under bursts, or on a network with much jitter,
-// one fills and empties by turns, and the interval would sink until the gateways' retries brought
-// on a collapse. So the interval also has a floor, in proportion to the mean delay.
 
 import (
 	"cmp"
@@ -41,17 +37,8 @@ const (
 	// A round is one step of the controller. It lasts for the interval, and at least for minRound.
 	minRound = time.Millisecond
 	// A frontend with under minPacedPerS messages a second is not what keeps gateways waiting: the
-	// slowest that we have measured answers over twice as many.
-	minPacedPerS = 5_000
-	// The floor is floorGain times what the mean reported delay exceeds usualJitter by. The mean is
-	// an EWMA, whose time constant is delayMemory plus two intervals.
-	floorGain   = 2
-	usualJitter = time.Millisecond
-	delayMemory = 20 * time.Millisecond
-	// Once in drainEvery, the interval is longer for drainRounds, so that gateways see no queue.
-	drainEvery  = time.Second
-	drainRounds = 3
-	drainPart   = 4
+	// slowest that we have measured answers twice as many.
+	minPacedPerS = 10_000
 
 	// Identities are dealt out over this many buckets, whose reports are summed separately. One
 	// identity can then be told from the rest, in fixed memory.
@@ -68,7 +55,7 @@ type reports [buckets]bucketReports
 
 type bucketReports struct {
 	// count is of all messages, and known of those that reported a delay.
-	count, known float64
+	count, known int64
 	// The sums are in nanoseconds: of the delays in the socket, of those that were reported, and of
 	// the squares of those.
 	inSocket, reported, squares float64
@@ -80,17 +67,13 @@ type pacer struct {
 	interval atomic.Int64
 	exempt   atomic.Uint32
 
-	mu      sync.Mutex
-	reports reports
-	roundAt time.Duration
-	// integral is the interval before its floor.
-	integral  time.Duration
+	mu        sync.Mutex
+	reports   reports
+	roundAt   time.Duration
 	lastDelay time.Duration
 	calm      int
 	// shares holds moving sums (EWMA) of each bucket's messages.
 	shares [buckets]float64
-	// lately holds moving sums of each bucket's reports.
-	lately reports
 	// perS is the rate of messages, and peakPerS the highest of late.
 	perS, peakPerS float64
 	// intervalSum adds up the intervals of the rounds since meanSinceAsked was last called.
@@ -139,27 +122,15 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	if length < max(p.current(), minRound) {
 		return
 	}
-	p.updateShares(length)
-	p.rememberReports(length)
-	delay := p.commonDelay(&p.reports, bucketReports.socketDelay)
-	var floor time.Duration
-	if p.nearCapacity() {
-		delay = p.commonDelay(&p.reports, bucketReports.standingDelay)
-		floor = floorGain * (p.commonDelay(&p.lately, bucketReports.unsteadyDelay) - usualJitter)
-	}
-	if p.perS < minPacedPerS {
+	total := p.updateShares(length)
+	delay := p.commonDelay(p.nearCapacity())
+	if float64(total) < minPacedPerS*length.Seconds() {
 		delay = 0
-		floor = 0
 	}
 	if napping {
 		delay = max(delay-udp.NapLength, 0)
 	}
-	p.integral = p.control(delay)
-	interval := max(p.integral, floor)
-	if now%drainEvery < drainRounds*interval {
-		interval += interval / drainPart
-	}
-	p.interval.Store(int64(min(interval, fastlane.MaxInterval)))
+	p.interval.Store(int64(p.control(delay)))
 	p.intervalSum += p.current()
 	p.rounds++
 	p.reports = reports{}
@@ -173,7 +144,6 @@ func (p *pacer) meanSinceAsked() time.Duration {
 	defer p.mu.Unlock()
 	if p.rounds == 0 {
 		p.interval.Store(0)
-		p.integral = 0
 		return 0
 	}
 	mean := p.intervalSum / time.Duration(p.rounds)
@@ -182,25 +152,15 @@ func (p *pacer) meanSinceAsked() time.Duration {
 	return mean
 }
 
-func (p *pacer) rememberReports(length time.Duration) {
-	memory := delayMemory + 2*p.current()
-	kept := float64(memory) / float64(memory+length)
-	for bucket, r := range p.reports {
-		lately := &p.lately[bucket]
-		lately.known = lately.known*kept + r.known
-		lately.reported = lately.reported*kept + r.reported
-		lately.squares = lately.squares*kept + r.squares
-	}
-}
-
-// updateShares adds a round to each bucket's share of the messages. A bucket that has two thirds is
-// the only one paced, until it has under half. So an identity that floods a frontend, or lies about
-// its delays, pays for that alone.
-func (p *pacer) updateShares(length time.Duration) {
+// updateShares adds a round to each bucket's share of the messages, and returns how many it had. A
+// bucket that has two thirds is the only one paced, until it has under half. So an identity that
+// floods a frontend, or lies about its delays, pays for that alone.
+func (p *pacer) updateShares(length time.Duration) (total int64) {
 	kept := float64(shareMemory) / float64(shareMemory+length)
 	var sum float64
 	for bucket := range buckets {
-		p.shares[bucket] = p.shares[bucket]*kept + p.reports[bucket].count
+		total += p.reports[bucket].count
+		p.shares[bucket] = p.shares[bucket]*kept + float64(p.reports[bucket].count)
 		sum += p.shares[bucket]
 	}
 	p.perS = sum / (shareMemory + length).Seconds()
@@ -216,10 +176,10 @@ func (p *pacer) updateShares(length time.Duration) {
 	if before != 0 && exempt != before {
 		// One bucket has set the interval alone, so the others must not inherit it.
 		p.interval.Store(0)
-		p.integral = 0
 		p.lastDelay = 0
 	}
 	p.exempt.Store(exempt)
+	return total
 }
 
 // nearCapacity says whether a delay in the network can be of the gateways' own making. Such a queue
@@ -227,20 +187,24 @@ func (p *pacer) updateShares(length time.Duration) {
 // that is still there has another cause, such as a longer route, and pacing would only add to it.
 func (p *pacer) nearCapacity() bool { return p.perS >= p.peakPerS/2 }
 
-// commonDelay is the delay that buckets with two thirds of the messages have reached: a weighted
-// quantile. Identities that send less than that cannot raise it by lying.
-func (p *pacer) commonDelay(sums *reports, delayOf func(bucketReports) time.Duration) time.Duration {
+// commonDelay is the delay that buckets with two thirds of the messages have reached in this round:
+// a weighted quantile. Identities that send less than that cannot raise it by lying.
+func (p *pacer) commonDelay(believeReports bool) time.Duration {
 	type vote struct {
 		delay time.Duration
 		share float64
 	}
 	votes := make([]vote, 0, buckets)
 	var sum, below float64
-	for bucket, r := range sums {
+	for bucket, r := range p.reports {
 		if r.known == 0 && r.inSocket == 0 {
 			continue
 		}
-		votes = append(votes, vote{delayOf(r), p.shares[bucket]})
+		delay := r.socketDelay()
+		if believeReports {
+			delay = max(delay, r.networkDelay())
+		}
+		votes = append(votes, vote{delay, p.shares[bucket]})
 		sum += p.shares[bucket]
 	}
 	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.delay, b.delay) })
@@ -254,38 +218,24 @@ func (p *pacer) commonDelay(sums *reports, delayOf func(bucketReports) time.Dura
 }
 
 func (s bucketReports) socketDelay() time.Duration {
-	return time.Duration(s.inSocket / s.count)
-}
-
-func (s bucketReports) meanAndDeviation() (mean, deviation time.Duration) {
-	known := max(s.known, 1)
-	exact := s.reported / known
-	return time.Duration(exact), time.Duration(math.Sqrt(max(s.squares/known-exact*exact, 0)))
-}
-
-// unsteadyDelay is the part of what was reported that networkDelay leaves out.
-func (s bucketReports) unsteadyDelay() time.Duration {
-	mean, deviation := s.meanAndDeviation()
-	return min(mean, deviation)
-}
-
-func (s bucketReports) standingDelay() time.Duration {
-	return max(s.socketDelay(), s.networkDelay())
+	return time.Duration(s.inSocket / float64(s.count))
 }
 
 // networkDelay is the standing part of what was reported. A queue delays everyone alike, whereas
 // jitter varies by about as much as its mean, and asking less often would not mend it. So one
 // standard deviation is left out, and what remains counts for half.
 func (s bucketReports) networkDelay() time.Duration {
-	mean, deviation := s.meanAndDeviation()
-	return (mean - deviation) / 2
+	known := float64(max(s.known, 1))
+	mean := s.reported / known
+	deviation := math.Sqrt(max(s.squares/known-mean*mean, 0))
+	return time.Duration((mean - deviation) / 2)
 }
 
 // control takes one round's delay, and returns the next interval. Gateways count the interval from
 // when their batch left the queue, so a round of them all is the interval plus the delay, and
 // whatever is added to the one comes off the other.
 func (p *pacer) control(delay time.Duration) time.Duration {
-	interval := p.integral
+	interval := p.current()
 	target := (minRound + interval) / targetPart
 	// Only a queue that stands for two rounds counts, as in CoDel. A pause makes a shorter one.
 	standing := min(delay, p.lastDelay)
