@@ -18,6 +18,6 @@ func (c *Client) obeyPacing(
 	if session == nil || roundTrip == 0 || session.Features&fastlane.FeaturePacing == 0 {
 		return
 	}
-	session.Path.Measure(now, roundTrip-reply.Held)
+	session.Path.Measure(now, roundTrip-reply.Held, reply.Interval)
 	c.gateway.Pace(from, session.Path.Gap(reply.Interval))
 }

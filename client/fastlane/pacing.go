@@ -104,6 +104,11 @@ func (s *CallerSession) AppendAsk(b []byte, count uint32) []byte {
 // The minimum round trip is remembered for one to two windows. Each lasts for at least pathWindow,
 // and for at least windowSamples round trips. A path that has really become longer looks congested
 // for that long.
+//
+// While the frontend paces, a whole window may meet a queue. If that passed for the path, the
+// interval would shrink and the queue grow, window by window, until the gateways' retries brought
+// on a collapse. But a longer path makes the interval grow instead. So the minimum is forgotten
+// only once the interval has grown by half. See journal/bugs/creeping-queue.md.
 const (
 	pathWindow    = time.Second
 	windowSamples = 8
@@ -113,11 +118,14 @@ const (
 // round trip takes beyond the recent minimum was spent in a queue. That finds queues which the
 // frontend cannot see, in its network card or in a tunnel. It is not safe for concurrent use.
 type Path struct {
-	// least holds the least round trips of the present window and of the one before.
+	// least holds the least round trips of the present window and of those before.
 	least    [2]time.Duration
 	windowAt time.Duration
 	samples  int
 	latest   time.Duration
+	// intervals is the sum of the present window's, and usualInterval is the least mean of a window
+	// since the minimum last rose.
+	intervals, usualInterval time.Duration
 	// unreported says that no Ask has carried the delay of the latest round trip yet.
 	unreported bool
 }
@@ -126,21 +134,37 @@ type Path struct {
 // meet a queue.
 func (p *Path) seed(took time.Duration) { p.least[1] = took }
 
-// Measure takes a round trip, less the time for which the frontend held the batch.
-func (p *Path) Measure(now, took time.Duration) {
+// Measure takes a round trip, less the time for which the frontend held the batch, and the interval
+// that the answer demands.
+func (p *Path) Measure(now, took, interval time.Duration) {
 	p.latest = max(took, 1)
 	p.unreported = true
 	p.samples++
+	p.intervals += interval
 	if p.windowAt == 0 {
 		p.least[0] = p.latest
 		p.least[1] = cmp.Or(p.least[1], p.latest)
 		p.windowAt = now
 	} else if now-p.windowAt > pathWindow && p.samples > windowSamples {
-		p.samples = 0
-		p.least = [2]time.Duration{p.latest, p.least[0]}
-		p.windowAt = now
+		p.endWindow(now)
 	}
 	p.least[0] = min(p.least[0], p.latest)
+}
+
+func (p *Path) endWindow(now time.Duration) {
+	interval := p.intervals / time.Duration(p.samples)
+	least := min(p.least[0], p.least[1])
+	if interval >= p.usualInterval+p.usualInterval/2 {
+		if p.least[0] > least+least/4 {
+			p.usualInterval = interval
+		}
+		least = p.least[0]
+	}
+	p.usualInterval = min(p.usualInterval, interval)
+	p.least = [2]time.Duration{p.latest, least}
+	p.samples = 0
+	p.intervals = 0
+	p.windowAt = now
 }
 
 // Delay is the queueing delay of the latest round trip. A long path seldom achieves its minimum

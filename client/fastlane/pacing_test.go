@@ -10,7 +10,7 @@ func TestPacingIsSpokenOnlyWhereBothSidesKnowIt(t *testing.T) {
 	for _, features := range []Features{0, FeaturePacing} {
 		session := &CallerSession{Session: &Session{Features: features}}
 		session.Path.seed(time.Millisecond)
-		session.Path.Measure(time.Second, 4*time.Millisecond)
+		session.Path.Measure(time.Second, 4*time.Millisecond, 0)
 		ask := Frame{Kind: Ask, Body: session.AppendAsk(nil, 7)}
 		request, _ := ask.Request()
 		sent := Reply{Last: 99, Interval: time.Hour, Held: time.Millisecond}
@@ -34,11 +34,32 @@ func TestPacingIsSpokenOnlyWhereBothSidesKnowIt(t *testing.T) {
 
 func TestAPathThatHasBecomeLongerSoonStopsLookingCongested(t *testing.T) {
 	var p Path
-	p.Measure(1, time.Millisecond)
+	p.Measure(1, time.Millisecond, 0)
 	for now := time.Second; now < 4*pathWindow; now += 10 * time.Millisecond {
-		p.Measure(now, 20*time.Millisecond)
+		p.Measure(now, 20*time.Millisecond, 0)
 	}
 	if delay := p.Delay(); delay != 0 {
 		t.Errorf("it still reports a delay of %v", delay)
+	}
+}
+
+func TestAPacedPathForgetsItsMinimumOnlyOnceTheIntervalHasGrown(t *testing.T) {
+	const ms = time.Millisecond
+	var p Path
+	var now time.Duration
+	run := func(took, interval time.Duration) time.Duration {
+		for end := now + 5*time.Second; now < end; {
+			now += interval
+			p.Measure(now, took, interval)
+		}
+		return p.Delay()
+	}
+	run(ms, 20*ms)
+	run(4*ms, 20*ms) // Pacing may have begun because of a longer path, so one rise is believed.
+	if delay := run(15*ms, 20*ms); delay != 10*ms {
+		t.Errorf("a queue of 10 ms has shrunk to %v by standing", delay)
+	}
+	if delay := run(15*ms, 40*ms); delay != 0 {
+		t.Errorf("twice the interval has not shortened the path, which still counts for %v", delay)
 	}
 }

@@ -238,8 +238,8 @@ func frameVectors(t *testing.T) (all []frameVector) {
 	add("Ask", Ask, 1, unpaced.AppendAsk(nil, vectorCount))
 	add("Ask for the most", Ask, 1<<32+2, unpaced.AppendAsk(nil, timestamp.MaxCount))
 	add("Ask with an unknown delay", Ask, 3, paced.AppendAsk(nil, vectorCount))
-	paced.Path.Measure(time.Second, 400*time.Microsecond)
-	paced.Path.Measure(time.Second, 2*time.Millisecond)
+	paced.Path.Measure(time.Second, 400*time.Microsecond, 0)
+	paced.Path.Measure(time.Second, 2*time.Millisecond, 0)
 	add("Ask with a delay", Ask, 4, paced.AppendAsk(nil, vectorCount))
 	add("Ask with a claim", Ask, 5, append(paced.AppendAsk(nil, vectorCount), vectorClaim[:]...))
 

@@ -3,6 +3,7 @@ package frontend
 import (
 	"container/heap"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,6 +23,8 @@ type crowd struct {
 	members  []*slowMember
 	listings []gateway.Listing
 	last     timestamp.Timestamp
+	// jitter delays each answer further.
+	jitter func() time.Duration
 }
 
 const (
@@ -97,7 +100,7 @@ func (g *crowdGateway) Ask(to *gateway.Frontend, q batch.Batch) {
 			member.pacer.collect(c.now, &member.reports, false)
 			answer := gateway.Answer{Serial: q.Serial, Held: crowdHeld}
 			answer.Interval = member.pacer.current()
-			c.at(c.now+crowdPath+crowdHeld, func() {
+			c.at(c.now+crowdPath+crowdHeld+c.jitter(), func() {
 				if asDatagram {
 					session.HeardDatagram()
 				} else {
@@ -126,7 +129,7 @@ func (g *crowdGateway) takeAnswer(
 	}
 	outcome := g.core.Answer(c.now, from, answer, give)
 	if outcome.RoundTrip > 0 {
-		session.path.Measure(c.now, outcome.RoundTrip-answer.Held)
+		session.path.Measure(c.now, outcome.RoundTrip-answer.Held, answer.Interval)
 		g.core.Pace(from, session.path.Gap(answer.Interval))
 	}
 	g.tick()
@@ -158,9 +161,9 @@ func (c *crowd) run(length time.Duration) float64 {
 	return float64(c.waits[len(c.waits)*99/100]) / float64(crowdRound)
 }
 
-func TestACrowdThatStartsAtOnceDoesNotDrownInItsOwnRetries(t *testing.T) {
-	t.Parallel()
-	c := &crowd{last: 1 << 40}
+// newCrowd returns gateways that have connected, and have no requests yet.
+func newCrowd() (*crowd, []*crowdGateway, *rand.Rand) {
+	c := &crowd{last: 1 << 40, jitter: func() time.Duration { return 0 }}
 	var seeds []string
 	for i := range 3 {
 		seeds = append(seeds, fmt.Sprint(i, ":1"))
@@ -178,7 +181,12 @@ func TestACrowdThatStartsAtOnceDoesNotDrownInItsOwnRetries(t *testing.T) {
 		gateways[i] = g
 	}
 	c.run(time.Second)
+	return c, gateways, random
+}
 
+func TestACrowdThatStartsAtOnceDoesNotDrownInItsOwnRetries(t *testing.T) {
+	t.Parallel()
+	c, gateways, random := newCrowd()
 	var arrive func()
 	arrive = func() {
 		g := gateways[random.IntN(crowdSize)]
@@ -193,6 +201,33 @@ func TestACrowdThatStartsAtOnceDoesNotDrownInItsOwnRetries(t *testing.T) {
 		t.Logf("in second %d the p99 is %.1f rounds", second, rounds)
 		if rounds > most {
 			t.Errorf("it should be %.0f at most", most)
+		}
+	}
+}
+
+// Jitter hides a short queue from the pacer, which must not come to pass for a part of the path.
+func TestAnUnevenCrowdIsPacedThroughBurstsAndJitter(t *testing.T) {
+	t.Parallel()
+	c, gateways, random := newCrowd()
+	c.jitter = func() time.Duration {
+		return time.Duration(math.Exp(1.3*random.NormFloat64()) * float64(2*time.Millisecond))
+	}
+	var arrive func()
+	arrive = func() {
+		g := gateways[int(math.Pow(crowdSize, random.Float64()))] // This is Zipf's law.
+		g.core.Add(c.now, c.now)
+		g.tick()
+		gap := 3 * time.Microsecond
+		if c.now%(250*time.Millisecond) < 50*time.Millisecond {
+			gap /= 3
+		}
+		c.at(c.now+gap, arrive)
+	}
+	arrive()
+	c.run(8 * time.Second) // The first batches all meet a queue, which the minima must outlive.
+	for range 8 {
+		if rounds := c.run(time.Second); rounds > 1.7 {
+			t.Errorf("after %v the p99 is %.1f rounds", c.now.Round(time.Second), rounds)
 		}
 	}
 }

@@ -37,8 +37,8 @@ const (
 	// A round is one step of the controller. It lasts for the interval, and at least for minRound.
 	minRound = time.Millisecond
 	// A frontend with under minPacedPerS messages a second is not what keeps gateways waiting: the
-	// slowest that we have measured answers twice as many.
-	minPacedPerS = 10_000
+	// slowest that we have measured answers over twice as many.
+	minPacedPerS = 5_000
 
 	// Identities are dealt out over this many buckets, whose reports are summed separately. One
 	// identity can then be told from the rest, in fixed memory.
@@ -122,9 +122,9 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	if length < max(p.current(), minRound) {
 		return
 	}
-	total := p.updateShares(length)
+	p.updateShares(length)
 	delay := p.commonDelay(p.nearCapacity())
-	if float64(total) < minPacedPerS*length.Seconds() {
+	if p.perS < minPacedPerS {
 		delay = 0
 	}
 	if napping {
@@ -152,14 +152,13 @@ func (p *pacer) meanSinceAsked() time.Duration {
 	return mean
 }
 
-// updateShares adds a round to each bucket's share of the messages, and returns how many it had. A
-// bucket that has two thirds is the only one paced, until it has under half. So an identity that
-// floods a frontend, or lies about its delays, pays for that alone.
-func (p *pacer) updateShares(length time.Duration) (total int64) {
+// updateShares adds a round to each bucket's share of the messages. A bucket that has two thirds is
+// the only one paced, until it has under half. So an identity that floods a frontend, or lies about
+// its delays, pays for that alone.
+func (p *pacer) updateShares(length time.Duration) {
 	kept := float64(shareMemory) / float64(shareMemory+length)
 	var sum float64
 	for bucket := range buckets {
-		total += p.reports[bucket].count
 		p.shares[bucket] = p.shares[bucket]*kept + float64(p.reports[bucket].count)
 		sum += p.shares[bucket]
 	}
@@ -179,7 +178,6 @@ func (p *pacer) updateShares(length time.Duration) (total int64) {
 		p.lastDelay = 0
 	}
 	p.exempt.Store(exempt)
-	return total
 }
 
 // nearCapacity says whether a delay in the network can be of the gateways' own making. Such a queue

@@ -139,7 +139,7 @@ func (f *fleet) serve(g *simulatedGateway, serial uint64, delay, inSocket time.D
 	}
 	interval := f.pacer.intervalFor(&f.tenant)
 	f.at(f.now+f.path(f.now), func() {
-		g.path.Measure(f.now, f.now-g.askedAt)
+		g.path.Measure(f.now, f.now-g.askedAt, interval)
 		g.queue.Pace(g.path.Gap(interval))
 		g.queue.Answer(f.now, serial, 1<<40, func(arrivedAt *time.Duration, _ timestamp.Timestamp) {
 			if *arrivedAt >= f.measureFrom {
