@@ -166,7 +166,7 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 // retry sends a late batch to the frontend whose turn it is.
 func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	if now-g.askedAt > stalledAfter {
-		g.choice.sessions.widen(now)
+		g.choice.sessions.widen(now, g.askedAt)
 	}
 	standby := g.choice.current
 	// If two standbys have not answered either, and an election would be over by now, all our

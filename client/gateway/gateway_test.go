@@ -585,3 +585,13 @@ func TestAFarLeaderCostsOneRoundTripOnANoisyNetworkToo(t *testing.T) {
 		f.wantAtMost("the p99", f.run(2*time.Second).p99(), (f.zoneGap+oneZone.p99())*5/4)
 	})
 }
+
+func TestAnOutageCausesNoStormOfHandshakes(t *testing.T) {
+	onEachNetwork(t, 24, func(t *testing.T, f *fleet) {
+		quiet := f.warmUp(100)
+		f.leaderlessUntil = f.now + 5*time.Second
+		during := f.run(5500 * ms)
+		f.wantBetween("dials for each gateway", float64(during.dials)/gateways, 1, 4)
+		f.wantNormal(f.run(2*time.Second), quiet)
+	})
+}

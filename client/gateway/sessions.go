@@ -32,8 +32,12 @@ const (
 	maxRedialGap = 32 * time.Second
 
 	// Once nobody has answered for stalledAfter, which is longer than an election, each retry opens
-	// one more session.
+	// one more session. But if such sessions come up and bring no answer, the whole cluster is
+	// probably down, and a fleet's handshakes would keep it so. Each of them therefore doubles
+	// the time to the next dial, between minWidenGap and maxWidenGap.
 	stalledAfter = 200 * time.Millisecond
+	minWidenGap  = time.Second
+	maxWidenGap  = 4 * time.Second
 )
 
 // sessions decides which frontends the gateway is connected to.
@@ -50,6 +54,10 @@ type sessions struct {
 	// stalled says that nobody answers. No session is closed then, because any of them may be the
 	// first to work again.
 	stalled bool
+	// widened has the frontends that were dialled in the stall that began at stalledSince, the last
+	// of them at widenedAt.
+	widened                 []*Frontend
+	stalledSince, widenedAt time.Duration
 }
 
 func newSessions(network Network, roster *roster, random *rand.Rand) sessions {
@@ -141,17 +149,35 @@ func (s *sessions) connectSeedsAndMembers(now time.Duration) {
 func (g *Gateway[T]) IsStalled() bool { return g.choice.sessions.stalled }
 
 // widen opens a session with one more frontend, drawn from all that the gateway has heard of.
-func (s *sessions) widen(now time.Duration) {
+func (s *sessions) widen(now, stalledSince time.Duration) {
 	s.stalled = true
 	s.connectSeedsAndMembers(now)
+	if stalledSince != s.stalledSince {
+		s.stalledSince = stalledSince
+		s.widened = s.widened[:0]
+	}
+	if now < s.widenedAt+s.widenGap() {
+		return
+	}
 	all := s.roster.all
 	first := s.random.IntN(len(all))
 	for i := range all {
 		if f := all[(first+i)%len(all)]; f.state == unconnected {
 			s.connect(now, f)
+			s.widened = append(s.widened, f)
+			s.widenedAt = now
 			return
 		}
 	}
+}
+
+func (s *sessions) widenGap() (gap time.Duration) {
+	for _, f := range s.widened {
+		if isUp(f) {
+			gap = min(max(2*gap, minWidenGap), maxWidenGap)
+		}
+	}
+	return gap
 }
 
 // maintain opens the sessions that are missing, and closes those that are no longer needed. It
