@@ -61,13 +61,10 @@ func Run(ctx context.Context, config Config) error {
 	go buttonServer.Serve(listener)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := c.Start(starting); err != nil {
+	if err := laid.zones.start(starting, c); err != nil {
 		if ctx.Err() != nil {
 			return c.Stop()
 		}
-		return err
-	}
-	if err := laid.zones.separate(starting, c); err != nil {
 		return err
 	}
 	printWelcome(config, c)

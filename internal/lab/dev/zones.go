@@ -43,17 +43,17 @@ func layOutZones(layout Layout) (z zones, err error) {
 	return z, nil
 }
 
-// separate prefers the near zones, and begins the delays.
-func (z zones) separate(ctx context.Context, c *cluster.Cluster) error {
-	if z.LeaderZones != "" {
-		if err := c.PreferZones(ctx, z.LeaderZones); err != nil {
+// start begins the delays before the cluster, which would otherwise report them as a sickness.
+func (z zones) start(ctx context.Context, c *cluster.Cluster) error {
+	if z.network != nil {
+		if err := c.SeparateZones(z.RoundTrips, z.gatewayHosts); err != nil {
 			return err
 		}
 	}
-	if z.network == nil {
-		return nil
+	if err := c.Start(ctx); err != nil || z.LeaderZones == "" {
+		return err
 	}
-	return c.SeparateZones(z.RoundTrips, z.gatewayHosts)
+	return c.PreferZones(ctx, z.LeaderZones)
 }
 
 // spread puts some of a plan's gateways into every zone.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/client"
@@ -73,7 +74,7 @@ func (o operator) leadInEast(ctx context.Context) error {
 		rule = append(rule, "--replicas", "3")
 	}
 	prefer := []string{"member", "prefer", "--zones", "east,west"}
-	for _, command := range [][]string{prefer, rule, {"status", "--strict"}} {
+	for _, command := range [][]string{prefer, rule} {
 		err := cluster.Await(ctx, func() error {
 			_, err := o.run(ctx, append(command, "--addr", o.cluster.AddrFlag())...)
 			return err
@@ -82,7 +83,16 @@ func (o operator) leadInEast(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	// A range that has only four of its five voters yet may need west for a majority.
+	return cluster.Await(ctx, func() error {
+		said, err := o.run(ctx, "status", "--addr", o.cluster.AddrFlag())
+		for _, wanted := range []string{"HEALTHY", "any 1 zone", "It is in east"} {
+			if err == nil && !strings.Contains(said, wanted) {
+				err = fmt.Errorf("the status lacks %q: %s", wanted, said)
+			}
+		}
+		return err
+	})
 }
 
 // bank is the only writer of its accounts, so it knows what each read must return.
