@@ -62,7 +62,8 @@ A trace at 60 ms showed the lease won 62 ms after each claim, and a second run t
 
 On one machine at 4,000 requests a second, a frozen leader cost 16 ms, a killed one 19 ms, and SIGTERM 8 ms. A killed process closed its connections only after 18 to 33 ms, so
 the detector usually came first. Five members with a relay were measured only on an overloaded machine: 27 ms frozen, 60 ms killed, and 53 ms cut off. A hung disk
-cost at most 65 ms in twelve faults, and 878 ms in one, which is not explained.
+cost at most 65 ms in twelve faults, and 878 ms in one. The simulator gives 1 s if the followers' disks are slow too, since the election then outlasted the holder's support.
+The holder and its voters now prolong that, and the worst of 60 such runs is 125 ms. Whether that was the cause on the real machine is not known.
 
 **The slack is not tuned.** Its 6 to 12 ms pass the simulator's hiccups, but were not compared with other values at the peak, and ten minutes of hiccups there were not run.
 
@@ -73,7 +74,7 @@ cost at most 65 ms in twelve faults, and 878 ms in one, which is not explained.
 - **An era's proposer waits for final bounds,** for up to 50 ms and two round trips. In a group of three, the restarted member may be the one that commits the entry, and it has no bound. The model has this as `LATE_BOUNDS`.
 - **An era's number is at least Raft's term,** in 46 bits, so a term that is a floor from the time lifts epochs too.
 - **Support comes only from a leader that serves.** A member's replies count for a holder for 1 s after it has checked such a leader's clock. A leader that needs [a floor](members-time-floor.md) first begins
-  an era above it. So the lease outlasts Raft's leader by at most 1 s.
+  an era above it. The holder can prolong that support, but not begin it, so the lease outlasts Raft's leader until the ceiling.
 - **A voter has the claimant start above its own kept time.** Otherwise a claimant that was put back could start at a bound that the voter had last heard 0.6 s before.
 - **Only the leader uses [the reserve](roll.md).** There, a failover still takes an election.
 - **Placement's bounds on time** use the last proposed ceiling, and a time that the limit has passed. The simulator checks the second with every answer.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/lease"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -13,8 +14,8 @@ import (
 // for about a second after a takeover. Any other holder depends on the leader:
 //
 //   - It follows the leader's clock, and stays below the leader's ceilings.
-//   - Its grants are confirmed only by members that have lately checked the clock of a leader that
-//     serves. That leader has taken any floor that was due, so timekeeping.go covers the lease too.
+//   - Its grants are confirmed only by members that have checked a serving leader's clock, and the
+//     holder's ever since. That leader had taken any floor that was due.
 //   - It never uses the horizon's reserve, since it may not know of the latest roll.
 
 const (
@@ -109,6 +110,18 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 		s.leaseEnd = n.heardByMajorityAt() + leaseDuration
 	}
 	return s
+}
+
+// prolongSupport lets a holder and its voters check each other's clocks while no leader does. An
+// election on slow disks would otherwise outlast their support. The ceiling still ends it.
+func (n *Node) prolongSupport(m Message) {
+	own := n.lease.Report(n.Now)
+	isWithHolder := n.lease.Tenure() != nil || own.Holder == lease.VoterID(m.Voter)
+	apartMillis := m.KeptMillis - n.clock.Millis(n.Now)
+	agrees := m.Lease.Epoch == own.Epoch && max(apartMillis, -apartMillis) < leadMillis
+	if isWithHolder && agrees && n.mayHoldApart() {
+		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+	}
 }
 
 // heardByMajorityAt is like followedAt, whatever the others' terms are.

@@ -72,13 +72,20 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 		return
 	}
 	n.dropDoubtedWords()
-	if !isOfContact || n.isInDoubt(p) {
+	isDoubted := !isOfContact || n.isInDoubt(p)
+	if isDoubted {
 		n.lease.Copy(lease.VoterID(m.Voter), m.Lease)
-		return
+	} else {
+		n.lease.Hear(lease.VoterID(m.Voter), m.Lease)
+		n.prolongSupport(m)
+		if m.Promise != nil {
+			n.lease.Count(lease.VoterID(m.Voter), *m.Promise)
+		}
 	}
-	n.lease.Hear(lease.VoterID(m.Voter), m.Lease)
-	if m.Promise != nil {
-		n.lease.Count(lease.VoterID(m.Voter), *m.Promise)
+	// A claimant in doubt usually doubts this member too, and could not count its promise. That is
+	// not so if this process has just started, and therefore doubts everyone.
+	if isDoubted && n.knows.asOf != 0 {
+		return
 	}
 	// A claimant that cannot hear the promises would only spoil the claims of others.
 	if m.Claim == nil || n.Now-m.Echo > upWithin+p.minRoundTrip() {
@@ -263,6 +270,9 @@ func (n *Node) claimLease(insists bool) {
 	t := &n.takeover
 	if !n.serving() && (n.retiring || !n.mayHoldApart()) {
 		return
+	}
+	if !n.isMajorityWith(n.otherVoters(), func(p *peer) bool { return !n.isInDoubt(p) }) {
+		return // It could count no majority of promises, and would only spoil other claims.
 	}
 	needed := t.known.Bound + n.margin()
 	if insists {
