@@ -84,7 +84,7 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 	}
 	// A claimant in doubt usually doubts this member too, and could not count its promise. That is
 	// not so if this process has just started, and therefore doubts everyone.
-	if isDoubted && n.knows.asOf != 0 {
+	if isDoubted && p.contact.since > n.startedAt+maxGap {
 		return
 	}
 	// A claimant that cannot hear the promises would only spoil the claims of others.
