@@ -23,3 +23,50 @@ Everything uses mutual TLS. There are 4 million ranges, which declare 16 MB each
 by Zipf's law over the whole fleet, in bursts of three times the rate. The settings are the defaults, but for `repair_wait=10s`, `rack_wait=20s` and `merge_bytes=1MB`.
 
 The same scripts were first rehearsed on one machine, with 16 network namespaces, 12 storage nodes and 60 gateways.
+
+The network is tunnelled through the machines' own processors, with a least round trip of 2 to 3 ms. A machine with 2 cores is full at 13,000 to 20,000 requests and answers a second, and a member at about 60,000.
+The queue is ahead of the sockets. Processors differ by up to a factor of two, between machines and between runs.
+
+## The first run: it did not hold
+
+The build was that of "bench: deal one uneven fleet over machines, with routes and a restart". No answer was wrong, in 87 million timestamps and 1,650 transfers. **The planned faults were never reached.**
+
+| what was done | what happened |
+|---|---|
+| The storage nodes start | 3.7 million ranges had reported after 20 s. Leadership moved twice, and `status` said nothing of the data for 70 s. |
+| The whole load, for 24 s | It collapsed: ten elections, and a stall of 32 s. |
+| 10,000 gateways connect | It took 35 s, with the members half idle. |
+| Timestamps alone, for 20 s | The p99 was 99 to 1,188 ms, with elections. |
+| Only the bank; a zone is frozen for 60 s | The bank never opened, since lookups failed for over 90 s. The range map was not complete 70 s after the zone's return. Leadership moved six times in 80 s. |
+
+Made-up nodes and loopback had hidden nearly all of this. The causes are in [bouncing-leader](../bugs/bouncing-leader.md), [storms](../storms.md) and [millions-of-ranges](../millions-of-ranges.md).
+
+## Relays and pacing
+
+This used 88 machines: no storage nodes, and 48 relays, of which some were started. The build had the first cures for storms, and trial rules that a variable switched every 9 s.
+Each figure is of the last 5 s of one such step, in ms. No answer was wrong, in 612 million.
+
+| relays | p50 | p99 | p99 with the best trial rules | the bare counter's p99, on the median machine |
+|---|---|---|---|---|
+| 0 | 528 | **3,244** | 165, 177 | |
+| 12 | | | 141, 194 | |
+| 24 | 35, 28 | 92, 67 | 58, 60, 75 | 62 |
+| 48 | 24, 20, 23 | 67, 53, 58 | 38, 41, 48, 55, 56 | 102 |
+
+The bare counter has even gateways without bursts, no TLS, and no way to leave a slow machine, which is why 48 relays are worse for it. So **20 ms is out of reach on these machines**:
+one exchange with a relay takes 5 ms, and its quorum check 7. The aim of twice the counter's p99 is met. More relays were better up to the 48 that we had.
+
+| trial rule, each added to those above | p99 with 24 relays | with 48 |
+|---|---|---|
+| none | 67 | 53 |
+| no race against a member, and no first hedge to one | 67 | 51 |
+| one batch in flight | 65 | 46 |
+| polls 2 or 3 ms apart, instead of 0.6 or 1.2 | 60, before the two rules above | 44 |
+| polls not paced at all | | 44 |
+| a fixed interval of 10 ms | 62 | 39 |
+| an interval of two or three times the mean reported delay | 58 | 38 |
+
+- **Pacing the polls makes no difference here.** A poll takes 5 to 7 ms, and a relay has two or three in flight, so it sends about 400 a second in any case.
+- **Gateways crowd onto the members,** since one hop beats two until the member is full. With 24 relays, the members got a fifth of all requests, and every relay's quorum check took 16 ms instead of 7.
+- The steps drift, and one run's noise is about 15%, so no single rule's gain is established.
+- The collapse without relays is [creeping-queue](../bugs/creeping-queue.md).
