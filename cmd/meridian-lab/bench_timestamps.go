@@ -39,6 +39,7 @@ type benchTimestampsCmd struct {
 
 	Ranges    int     `group:"Routes" placeholder:"N" help:"Give each gateway a Router, for a cluster that 'meridian-store --layout' gave this many ranges."`
 	RouteRate float64 `group:"Routes" placeholder:"N" help:"Lookups a second that miss the gateways' caches."`
+	Feed      bool    `group:"Routes" help:"Have each Router follow the changes of the route feed too."`
 
 	Parts     int           `group:"On several machines" default:"1" help:"Deal the gateways, with their rates, over this many machines."`
 	Part      int           `group:"On several machines" placeholder:"N" help:"Which of those this is, from 0."`
@@ -86,8 +87,9 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	plan.PassTo = c.PassTo
 	plan.Routes.Ranges = c.Ranges
 	plan.RouteRate = c.RouteRate
-	if c.Ranges < 0 || (c.RouteRate > 0 && c.Ranges == 0) {
-		return cli.BadInput(errors.New("--route-rate needs a positive number of --ranges"))
+	plan.FollowsFeed = c.Feed
+	if c.Ranges < 0 || (c.Ranges == 0 && (c.RouteRate > 0 || c.Feed)) {
+		return cli.BadInput(errors.New("--route-rate and --feed need --ranges, above 0"))
 	}
 	if c.StartAt != 0 {
 		plan.StartAt = time.Unix(c.StartAt, 0)
