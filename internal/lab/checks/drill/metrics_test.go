@@ -22,7 +22,9 @@ func readFile(t *testing.T, path string) string {
 //suite:smoke
 func TestEveryMetricThatIsWatchedIsServed(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Relays: 1, Stores: 1, TLS: true})
+	c := labtest.Start(t, cluster.Config{
+		Relays: 1, Stores: 3, TLS: true, Zones: cluster.ThreeZones,
+	})
 	watched := regexp.MustCompile(`(meridian|process)_\w+`).FindAllString(
 		readFile(t, "deploy/alerts.yml")+readFile(t, "deploy/grafana.json"), -1)
 	client := http.Client{Transport: c.Dialer().HTTP()}
