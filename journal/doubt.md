@@ -39,6 +39,8 @@ Nobody can see T. But a rollback of 2 s moves the offset between two processes' 
 - A second reading, by a model with a storm of its own, found an older hole. After a floor, a member whose committed entries were lost still acknowledged them, since Raft
   does not compare those, and so it seemed to have stored a new era. An acknowledgement now names its entry's term.
 - The same reading found a leader that was put back and then corrected its time by the wall clocks, after which its replies counted. A wall clock is now a word like any other.
+- The same reader's `TestFlipStorms` found that a pause of the third member could hide a rollback of about the same length. The two cancelled out in the contact's offset, and the floor left the
+  pause out. A long pause now ends a contact outright, and floors cover up to a minute of pauses that the wall clock confirms. Counting those in the kept time itself broke three tests of pauses and jumps.
 - A quick restart must not end a contact, or it would cost an election beside a dead member. Each write therefore records its process and running time.
 
 ## What it costs

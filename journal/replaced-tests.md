@@ -1022,4 +1022,5 @@ exists, and now requires at both levels that the voter's replies do not count. T
 `open-in-a-dispute` and `support-before-the-floor` went with their safeguards, which the rule makes needless.
 `TestARollbackIntoTheReserveKeepsTheOrder` and `TestAMemberThatIsPutBackAndRestartedRepeatsNoFence` required b and c to serve, and lose commits, although c had heard b since the snapshot.
 They now cut that link. Three more tests hide that new proof, so that they still reach their own safeguards.
-Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. No second reader has seen this.
+Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. A second reader, a model, read the rule and ran two storms of its own
+on it without the two dropped safeguards. None of their [failures](doubt.md) was traced to those. It did not compare each mutant with its predecessor.

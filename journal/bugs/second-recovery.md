@@ -30,3 +30,5 @@ The same search found a timestamp an hour ahead. That was the rest of [lone-vote
 waited only until the wall clocks reached the horizon, with no slack. But one answer came from a copy of the only voter, whose first machine served on for some milliseconds more.
 A `recover` by the roll now always waits as if the old group ran, which takes up to 5 s more, or up to 36 s in all if the keepers have restarted.
 `TestARecoveryOutwaitsAnOnlyVoterWhoseCopyHasAnswered` and its mutant show it. Without a roll nothing can stop that machine, which P1 now says.
+
+**Fresh seeds.** 3,000 of `TestHardStorms` passed after the first two fixes, and 2,000 of `TestRollStormsWithACopy` after all three.

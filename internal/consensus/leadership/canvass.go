@@ -120,7 +120,7 @@ func (n *Node) floorMillis(voters []*peer) int64 {
 	var kept []int64
 	for _, p := range voters {
 		if p.last.KeptMillis != 0 {
-			kept = append(kept, p.last.KeptMillis+n.silence(p).Milliseconds())
+			kept = append(kept, p.last.KeptMillis+p.last.SleptMillis+n.silence(p).Milliseconds())
 		}
 	}
 	var millis int64
@@ -129,7 +129,7 @@ func (n *Node) floorMillis(voters []*peer) int64 {
 		millis = kept[needed-1]
 	}
 	if n.clock.Running() {
-		millis = max(millis, n.clock.Millis(n.Now))
+		millis = max(millis, n.clock.Millis(n.Now)+n.sleptMillis())
 	}
 	return millis
 }

@@ -36,6 +36,9 @@ type contact struct {
 	since time.Duration
 	// offset is the peer's running time less our own, which was renewedAt at the last measurement.
 	offset, renewedAt time.Duration
+	// pauses are the sums of the two processes' long pauses. A new one ends the contact outright,
+	// since it could cancel out a rollback of the other process.
+	pauses [2]time.Duration
 }
 
 func (n *Node) ran() time.Duration { return n.Now - n.paused }
@@ -50,7 +53,8 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	c := &p.contact
 	roundTrip := (n.Now - m.Echo - m.EchoAge).Abs()
 	offset := m.Sent - m.Paused - n.ran()
-	fits := n.isInContact(p) && m.Incarnation == c.incarnation &&
+	pauses := [2]time.Duration{n.paused, m.Paused}
+	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
 		(offset-c.offset).Abs() < maxShift
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift
@@ -61,7 +65,7 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	} else if !n.hasJustRestarted(p, m.Header) {
 		c.since = n.Now
 	}
-	*c = contact{m.Incarnation, c.since, offset, n.ran()}
+	*c = contact{m.Incarnation, c.since, offset, n.ran(), pauses}
 	return true
 }
 

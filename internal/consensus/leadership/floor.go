@@ -48,6 +48,8 @@ func (n *Node) takeFloors(restarted bool) {
 		return
 	}
 	millis := max(n.clock.Millis(n.Now), n.knows.floorMillis)
+	// The floor settles the pauses that it covers. A second one would otherwise add them again.
+	n.clock.EndDoubt(n.Now, millis-n.clock.Millis(n.Now), millis)
 	n.leading.idFloor = IDFloorAt(millis)
 	if restarted || n.termIsFloor() {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor

@@ -38,6 +38,8 @@ const (
 	// supportFor is how long a follower's poll replies count after it has last checked a leader's
 	// clock. It outlasts an ordinary failover, and the leader's lease.
 	supportFor = time.Second
+	// maxSleptMillis is the most that a floor allows for a member's pauses.
+	maxSleptMillis = 60_000
 )
 
 // clockDispute is what a leader knows of a peer whose kept time is ahead of the leader's clock. It
@@ -57,10 +59,22 @@ func (n *Node) keptMillis() int64 {
 	return min(n.clock.Millis(n.Now), n.WallMillis)
 }
 
+// sleptMillis is how much later the time is if this member's pauses were real, as far as its wall
+// clock confirms them. A jump of both clocks looks the same, so it counts only for floors, and not
+// at all if it would put timestamps far ahead.
+func (n *Node) sleptMillis() int64 {
+	sleptMillis := min(n.clock.SkippedMillis(), n.WallMillis-n.keptMillis())
+	if !n.clock.Running() || sleptMillis > maxSleptMillis {
+		return 0
+	}
+	return sleptMillis
+}
+
 // tellTime fills in the parts of a message to a peer that belong to this file.
 func (n *Node) tellTime(p *peer, m *Message) {
 	if n.leading == nil || !n.leading.proposed {
 		m.KeptMillis = n.keptMillis()
+		m.SleptMillis = n.sleptMillis()
 		return
 	}
 	m.LeaderMillis = n.clock.Millis(n.Now)
@@ -169,7 +183,8 @@ func (n *Node) judgeClocks() {
 		n.ready.SteppedMillis = step
 		// Its replies now tell the right time, but it has yet to learn what it has forgotten.
 		n.supportEnd = 0
-		n.enterFloorTerm(n.clock.Millis(n.Now))
+		isSilent := func(p *peer) bool { return !n.up(p) }
+		n.enterFloorTerm(n.floorMillis(slices.DeleteFunc(n.otherVoters(), isSilent)))
 		return
 	}
 }

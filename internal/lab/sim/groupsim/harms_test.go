@@ -14,7 +14,7 @@ func harmOf(safeguard string) string {
 
 var harms = map[string][]string{
 	`P\d: `: {
-		"ceiling-does-not-creep",
+		"ceiling-does-not-creep", "pause-cancels-a-rollback", "floor-leaves-pauses-out",
 		"forgotten-terms", "overrule-by-old-answers", "steer-in-a-dispute", "support-a-slow-leader",
 		"removed-member-overlooked", "restart-hides-terms",
 		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",
