@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// oneOfFive is voter 1, in an era whose first turn nobody holds.
+func oneOfFive() *Member {
+	era := Era{Entry: Entry{1, 1}, IsOpen: true}
+	m := New(1)
+	m.Observe(Log{era, []VoterID{1, 2, 3, 4, 5}, timestamp.At(1000), era.Entry})
+	return m
+}
+
+func holderOfFive() *Member {
+	m := oneOfFive()
+	claim, _ := m.Claim(0, 0)
+	m.Count(2, Promise{Epoch: claim.Epoch})
+	m.Count(3, Promise{Epoch: claim.Epoch})
+	return m
+}
+
+func TestAPromiseThatMayBeForgottenWinsNothing(t *testing.T) {
+	m := oneOfFive()
+	claim, _ := m.Claim(0, 0)
+	m.Count(2, Promise{Epoch: claim.Epoch})
+	m.Forget(2)
+	m.Count(3, Promise{Epoch: claim.Epoch})
+	if m.Tenure() != nil {
+		t.Fatal("a doubted word has counted")
+	}
+}
+
+func TestABoundThatMayBeForgottenRaisesNoLimit(t *testing.T) {
+	m := holderOfFive()
+	m.Raise(timestamp.At(100))
+	noted := m.Report(0)
+	m.Hear(2, noted)
+	m.Forget(2)
+	m.Copy(3, noted)
+	m.Hear(4, noted)
+	if m.Tenure().Limit == noted.Bound {
+		t.Fatal("a doubted word has counted")
+	}
+	m.Hear(5, noted)
+	if m.Tenure().Limit != noted.Bound {
+		t.Fatal("a majority has noted the bound in vain")
+	}
+}
+
+func TestAHolderDoesNotCoverAClaimThatMayYetWin(t *testing.T) {
+	holder := holderOfFive()
+	other := oneOfFive()
+	other.Hear(2, holder.Report(0))
+	other.Claim(0, 0)
+	if holder.Covers(other.Report(0)) {
+		t.Fatal("an open claim is overlooked")
+	}
+	other.Abandon()
+	if !holder.Covers(other.Report(0)) {
+		t.Fatal("a claim that was given up is still reported")
+	}
+}
