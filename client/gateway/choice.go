@@ -235,10 +235,12 @@ func (c *choice) orderStandbys() {
 	c.triedStandbys = 0
 }
 
-// compareStandbys puts the better first.
+// compareStandbys puts the better first. Even a slow relay comes before a spared member, since one
+// hiccup makes the whole fleet hedge, and that would hold up every relay's polls.
 func (c *choice) compareStandbys(a, b *Frontend) int {
 	return cmp.Or(
 		trueFirst(a == c.overtaker, b == c.overtaker),
+		trueFirst(!c.roster.sparesForRelays(a), !c.roster.sparesForRelays(b)),
 		trueFirst(!a.slow, !b.slow),
 		cmp.Compare(b.tier, a.tier),
 	)

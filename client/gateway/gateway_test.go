@@ -595,3 +595,15 @@ func TestAnOutageCausesNoStormOfHandshakes(t *testing.T) {
 		f.wantNormal(f.run(2*time.Second), quiet)
 	})
 }
+
+func TestBusyRelaysKeepTheirGateways(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6)
+	f.latency = 2 * ms
+	f.warmUp(peakPerS)
+	for _, fe := range f.relays() {
+		fe.listing.Interval = 18 * ms
+	}
+	f.run(10 * time.Second)
+	f.wantBetween("the members' share", f.run(2*time.Second).share(f.frontends[:3]...), 0, 0.05)
+}

@@ -19,6 +19,8 @@ const (
 	// A difference below minTolerance is a draw on any network. It allows for another rack, and for
 	// waking an idle core.
 	minTolerance = 500 * time.Microsecond
+	// Against a relay that paces, a spared member must be this many times as fast to draw.
+	sparedCostFactor = 2
 
 	// The races of a trial are a random time apart, so that gateways which notice the same thing
 	// move one by one, and the later ones see what the earlier ones have done.
@@ -153,7 +155,22 @@ func (c *choice) settleRace(now time.Duration) {
 	}
 	if r.rival.state == up {
 		r.countPauses()
+		c.handicapSparedMember(&r)
 		c.judge(now, r)
+	}
+}
+
+// handicapSparedMember keeps the gateways of busy relays from crowding onto the members. One hop
+// beats two until a member is full, and its queue then delays the polls of every relay as well.
+func (c *choice) handicapSparedMember(r *race) {
+	isBusyRelay := func(f *Frontend) bool {
+		return !f.member && max(f.listing.Interval, f.pauses.last) > 0
+	}
+	switch {
+	case c.roster.sparesForRelays(r.rival) && isBusyRelay(r.current):
+		r.rivalCost *= sparedCostFactor
+	case c.roster.sparesForRelays(r.current) && isBusyRelay(r.rival):
+		r.currentCost *= sparedCostFactor
 	}
 }
 

@@ -57,6 +57,8 @@ type roster struct {
 	// overflow is the leader, if it is the only frontend that is spared. It may then take load from
 	// followers that are saturated.
 	overflow *Frontend
+	// relaysSuffice says that all members are spared.
+	relaysSuffice bool
 }
 
 func newRoster(seeds []string, pinned bool) roster {
@@ -160,6 +162,7 @@ func (r *roster) rank() {
 	}
 	census := r.count()
 	r.overflow = nil
+	r.relaysSuffice = census.relaysSuffice()
 	for _, f := range r.all {
 		switch {
 		case !f.listed:
@@ -183,6 +186,8 @@ func (r *roster) rank() {
 		}
 	}
 }
+
+func (r *roster) sparesForRelays(f *Frontend) bool { return f.member && r.relaysSuffice }
 
 // inAnotherZone is the tier for the same role outside the gateway's zone.
 func (t tier) inAnotherZone() tier {
