@@ -56,7 +56,8 @@ type Nodes map[rangemap.NodeID]Node
 
 // Node is what is known about one storage node.
 type Node struct {
-	State planner.Cause
+	State    planner.Cause
+	Replicas int
 	// rack numbers the node's rack. Nodes without a rack label all share one number, because
 	// nothing shows that they fail independently.
 	rack     int
@@ -102,6 +103,30 @@ func (p Node) SameAs(q Node) bool {
 		slices.Equal(p.Evidence.Waiting, q.Evidence.Waiting)
 }
 
+// ReplicasOnWorse counts the replicas of the nodes that may be worse off than in an earlier
+// snapshot. That bounds the number of ranges whose earlier assessment has become too favourable.
+func (nodes Nodes) ReplicasOnWorse(earlier Nodes) (replicas int) {
+	for id, now := range nodes {
+		if then := earlier[id]; !now.SameAs(then) && !now.isNoWorseThan(then) {
+			replicas += now.Replicas
+		}
+	}
+	return replicas
+}
+
+func (p Node) isNoWorseThan(then Node) bool {
+	if !then.reporting() {
+		return !IsAway(p.State) && p.reporting() &&
+			len(p.Evidence.Unheard)+len(p.Evidence.Waiting) == 0
+	}
+	isSubset := func(some, all []uint64) bool {
+		return !slices.ContainsFunc(some, func(id uint64) bool { return !has(all, id) })
+	}
+	return p.reporting() && !IsAway(p.State) &&
+		isSubset(p.Evidence.Unheard, then.Evidence.Unheard) &&
+		isSubset(p.Evidence.Waiting, then.Evidence.Waiting)
+}
+
 // NodesOf takes a snapshot of every storage node. Call it only from within Leader.Inspect.
 func NodesOf(
 	leader *placement.Leader, v *rangemap.Map, p *planner.Planner, now time.Duration,
@@ -116,6 +141,7 @@ func NodesOf(
 		}
 		nodes[n.ID] = Node{
 			State:    StateOf(leader, n, p, now),
+			Replicas: n.Totals.Replicas,
 			rack:     racks[rack],
 			zoneName: n.Labels["zone"],
 			zone:     zones.of(n.Labels["zone"]),

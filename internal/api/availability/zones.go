@@ -54,6 +54,9 @@ func (t *ZoneTally) Add(r Assessment) {
 	}
 }
 
+// AddUnassessed counts ranges that may need any zone.
+func (t *ZoneTally) AddUnassessed(ranges int) { t[0] += ranges }
+
 // Needing returns the count for a zone. The ranges must have been assessed against these nodes.
 func (t *ZoneTally) Needing(zone string, nodes Nodes) int {
 	for _, n := range nodes {

@@ -3,25 +3,19 @@ package health
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// censusReuseFactor limits the cost of counting ranges. A count is reused for this many times as
-// long as it took. So however many people watch a large cluster, counting takes a twentieth of one
-// core, while a small cluster is in effect counted afresh each time.
-const censusReuseFactor = 20
-
-// unsureReuseFactor is for a count that left ranges unknown, as during a start. That changes within
-// seconds with no change in any node's state, and on busy machines the count itself takes seconds.
-const unsureReuseFactor = 3
+// keepCountedEvery is how often the leader of many ranges checks that its count still holds.
+const keepCountedEvery = time.Second
 
 // Census is the leader's count of the storage nodes and the data. It looks at every range itself,
 // using the storage nodes' reports, so it is still right if the planner is behind or wrong.
@@ -51,6 +45,8 @@ type Census struct {
 	Unreported int `json:"unreported"`
 	Gaps       int `json:"gaps"`
 	availability.Safety
+	// Uncounted is how many of the Unknown ranges wait only for a count that is under way.
+	Uncounted int `json:"uncounted,omitempty"`
 	// EvidenceAgeMillis is how old the evidence for Safety may be. A more recent failure may not
 	// show yet.
 	EvidenceAgeMillis int64 `json:"evidence_age_ms"`
@@ -79,33 +75,50 @@ type Census struct {
 	nodes []rangemap.NodeID
 }
 
-// safetyCache holds the last count of the ranges. It expires at until. It is also void under a new
-// leader, and once any node's state or links differ from those in nodes. Otherwise a silent node
-// could be shown beside "every range has all its replicas".
-type safetyCache struct {
-	sync.Mutex
-	availability.Safety
-	zones     availability.ZoneTally
-	by        *placement.Leader
-	nodes     availability.Nodes
-	at, until time.Duration
+// situationOf may be called only from within Leader.Inspect.
+func (ch *Checker) situationOf(
+	leader *placement.Leader, v *rangemap.Map, p *planner.Planner, now time.Duration,
+) situation {
+	return situation{
+		fence:         leader.Fence(),
+		at:            ch.dialer.Machine.Now(),
+		nodes:         availability.NodesOf(leader, v, p, now),
+		ranges:        v.Len(),
+		hasGaps:       v.Gaps() > 0,
+		hasUnreported: !v.AllFresh(),
+	}
+}
+
+// KeepCounted has a count of many ranges ready before anybody asks for it, until ctx ends.
+func (ch *Checker) KeepCounted(ctx context.Context, placing *placement.Service) {
+	renew := func(ctx context.Context, leader *placement.Leader) {
+		var s situation
+		look := func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
+			s = ch.situationOf(leader, v, p, now)
+			return nil
+		}
+		if leader.RangeCount() >= manyRanges && leader.Inspect(ctx, look) == nil {
+			_, _ = ch.countRanges(ctx, leader, s) // It fails only if the term has ended.
+		}
+	}
+	for machine.Sleep(ctx, keepCountedEvery) {
+		ch.ifLeading(ctx, placing, renew)
+	}
 }
 
 // Census counts the nodes and the ranges. Only the leader can.
 func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census, error) {
-	// Take the lock before gathering evidence, so that the evidence does not age while we wait.
-	ch.lastSafety.Lock()
-	defer ch.lastSafety.Unlock()
 	c := Census{Ailing: map[planner.Cause][]rangemap.NodeID{}}
+	var s situation
 	var nodes availability.Nodes
-	began := ch.dialer.Machine.Now()
 	err := leader.Inspect(ctx, func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
 		c.Bytes = v.Bytes()
 		c.Unreported = v.Len() - v.FreshLen()
 		c.Gaps = v.Gaps()
 		c.Paused = p.Policy().Paused
 		c.Progress = p.Progress()
-		nodes = availability.NodesOf(leader, v, p, now)
+		s = ch.situationOf(leader, v, p, now)
+		nodes = s.nodes
 		racks := map[string]bool{}
 		for _, n := range v.Nodes() {
 			if p.CopiesSlowly(n.ID) {
@@ -137,16 +150,17 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	c.Unreachable = ch.addresses.unreachable()
-	err = ch.recount(ctx, leader, nodes, began, c.Gaps > 0)
+	counted, err := ch.countRanges(ctx, leader, s)
 	ch.findExpiring(&c, records, nodes)
-	c.Safety = ch.lastSafety.Safety
-	c.NeedingAnyZone = ch.lastSafety.zones.Needing("", nodes)
+	c.Safety = counted.Safety
+	c.Uncounted = counted.uncounted
+	c.NeedingAnyZone = counted.zones.Needing("", nodes)
 	for i, z := range c.Zones {
-		c.Zones[i].NeededBy = ch.lastSafety.zones.Needing(string(z.Name), nodes)
+		c.Zones[i].NeededBy = counted.zones.Needing(string(z.Name), nodes)
 	}
 	c.Ranges = c.Served + c.Unavailable + c.Unknown
 	c.EvidenceAgeMillis = (availability.MaxEvidenceAge + ch.dialer.Machine.Now() -
-		ch.lastSafety.at).Milliseconds()
+		counted.at).Milliseconds()
 	// Our count misses a range that has fewer replicas than its rule asks for, since only the
 	// planner reads the rules. But the planner's count includes unavailable ranges, so cap it.
 	c.Short = max(c.Short, min(c.Progress.Degraded, c.Ranges-c.Unavailable))
@@ -207,44 +221,36 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 	}
 }
 
-// recount counts the ranges again, unless the cached count is still valid. nodes was gathered at
-// the time at.
-func (ch *Checker) recount(
-	ctx context.Context, leader *placement.Leader, nodes availability.Nodes, at time.Duration,
-	hasGaps bool,
-) error {
-	memo := &ch.lastSafety
+// countRanges assesses every range, unless the last count still holds or a new one takes too long.
+func (ch *Checker) countRanges(
+	ctx context.Context, leader *placement.Leader, s situation,
+) (rangeCount, error) {
 	now := ch.dialer.Machine.Now
-	if memo.by == leader && at < memo.until &&
-		maps.EqualFunc(memo.nodes, nodes, availability.Node.SameAs) {
-		return nil
-	}
-	nodes.FindStopped(ctx, ch.dialer.Machine.Dial)
-	began := now()
-	var counted availability.Safety
-	var zones availability.ZoneTally
-	leader.Sweep(nil, nil, func(r *rangemap.Range) bool {
-		assessed := nodes.Assess(r)
-		counted.Add(assessed)
-		zones.Add(assessed)
-		return ctx.Err() == nil
+	return ch.counter.get(ctx, s, func() (rangeCount, error) {
+		ctx := context.WithoutCancel(ctx)
+		c := rangeCount{situation: s}
+		c.nodes = maps.Clone(s.nodes) // The caller may still read them.
+		c.nodes.FindStopped(ctx, ch.dialer.Machine.Dial)
+		began := now()
+		err := leader.SweepKeyless(func(r *rangemap.Range) {
+			assessed := c.nodes.Assess(r)
+			c.Add(assessed)
+			c.zones.Add(assessed)
+		})
+		took := now() - began
+		if took > countPatience {
+			c.restUntil = now() + took
+		}
+		// Dialling a silent node may have taken its whole timeout, while other callers waited. So
+		// reuse the count for that long too.
+		c.until = now() + censusReuseFactor*took + (began - s.at)
+		if s.hasGaps || s.hasUnreported || c.Unknown > c.Unchecked {
+			c.until = now() + unsureReuseFactor*took + (began - s.at)
+		}
+		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+		defer cancel()
+		return c, leader.Confirmed(ctx, err)
 	})
-	took := now() - began
-	if err := leader.Confirmed(ctx, ctx.Err()); err != nil {
-		return err
-	}
-	memo.Safety = counted
-	memo.zones = zones
-	memo.by = leader
-	memo.nodes = nodes
-	memo.at = at
-	// Dialling a silent node may have taken its whole timeout, while other callers waited for the
-	// lock. So reuse the count for that long too.
-	memo.until = now() + censusReuseFactor*took + (began - at)
-	if hasGaps || counted.Unknown > counted.Unchecked {
-		memo.until = now() + unsureReuseFactor*took + (began - at)
-	}
-	return nil
 }
 
 // NodeIDs lists the storage nodes that have not been removed. It is empty in a decoded Census.

@@ -24,7 +24,7 @@ type Checker struct {
 	// peers reaches the other members.
 	peers          *http.Transport
 	keptFromRelays func() int
-	lastSafety     safetyCache
+	counter        rangeCounter
 	certificates   certificateCache
 	addresses      addressBook
 }

@@ -116,7 +116,7 @@ func (o *Overview) mayBeTransient() bool {
 		cannotVote := func(m Member) bool { return !m.mayVote() }
 		return len(slices.DeleteFunc(slices.Clone(o.Members), cannotVote)) >= need
 	}
-	return len(o.Warnings) == 1 && o.Census.Unknown > o.Census.Unchecked
+	return len(o.Warnings) == 1 && o.Census.Unknown > o.Census.Unchecked+o.Census.Uncounted
 }
 
 // findLeader returns the leader's status, and updates the members with what the leader knows of

@@ -170,6 +170,36 @@ func (m *Map) Scan(start, end []byte) iter.Seq[Range] {
 	}
 }
 
+// A Batch holds copies of ranges without their keys, which can be read while the map changes.
+type Batch struct {
+	Ranges   []Range
+	replicas []Replica
+	// last is the slot after which the next batch begins.
+	last slotID
+}
+
+// NextBatch refills a batch from the next size slots, and says whether there were any. Going by
+// slot reads memory in sequence, and is several times as fast as Scan. A range whose bounds change
+// between two calls may be missed, or come twice.
+func (m *Map) NextBatch(b *Batch, size int) bool {
+	b.Ranges = b.Ranges[:0]
+	b.replicas = b.replicas[:0]
+	first := b.last + 1
+	b.last = min(b.last+slotID(size), m.lastSlot)
+	for at := first; at <= b.last; at++ {
+		if m.slot(at).id == 0 {
+			continue
+		}
+		r := m.rangeAt(at)
+		b.replicas = append(b.replicas, r.Replicas...)
+		r.Replicas = b.replicas[len(b.replicas)-len(r.Replicas):]
+		r.Start = nil
+		r.End = nil
+		b.Ranges = append(b.Ranges, r)
+	}
+	return first <= b.last
+}
+
 // TakeChanged returns up to limit ranges that the planner should review, the oldest first, and
 // takes them off the queue. A range is queued when it reports in this term, when it needs review at
 // its confirmation, and when it stops being fresh or is evicted while fresh. It is in the queue
