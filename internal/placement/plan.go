@@ -64,6 +64,7 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 			policyKey, err)
 	}
 	l.planner = planner.New(m, policy, rand.Uint64())
+	l.planner.UseLinks(l.hears)
 	return nil
 }
 
@@ -73,6 +74,9 @@ func (l *Leader) planLoop() {
 		round := pacedRound{leader: l}
 		l.ranges.besideLookups(func(m *rangemap.Map) {
 			began := l.now()
+			if l.isFlooded() {
+				l.planner.NoteReportsLag(began)
+			}
 			round.ranges = m
 			round.sliceBegan = began
 			round.add(l.planner.PlanInSlices(began, &round))
@@ -107,7 +111,11 @@ func (r *pacedRound) IsSliceOver() bool { return r.leader.now()-r.sliceBegan >= 
 func (r *pacedRound) Pause(steps []planner.Step) {
 	r.add(steps)
 	r.leader.ranges.mu.Unlock()
-	time.Sleep(planSlice)
+	if r.leader.isFlooded() {
+		time.Sleep(restPerRound * planSlice) // The reports may name new leaders.
+	} else {
+		time.Sleep(planSlice)
+	}
 	r.leader.ranges.mu.Lock()
 	r.sliceBegan = r.leader.now()
 }

@@ -150,3 +150,9 @@ func (l *Leader) Evidence(id rangemap.NodeID) Evidence {
 	heard.JustBack = l.now()-heard.since < EvidenceLifetime
 	return heard.Evidence
 }
+
+// hears says that a node's recent heartbeat does not list a peer as unheard. It needs the map lock.
+func (l *Leader) hears(node, peer rangemap.NodeID) bool {
+	lists := l.Evidence(node).Serving
+	return lists != nil && !slices.Contains(lists.Unheard, uint64(peer))
+}

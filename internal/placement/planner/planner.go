@@ -67,6 +67,9 @@ type Planner struct {
 	random *rand.Rand
 	// now is the time of the latest round, and surveyedAt that of the latest periodic survey.
 	now, surveyedAt time.Duration
+	// These show which reports may be out of date. See outdated.go.
+	hears           func(node, peer rangemap.NodeID) bool
+	reportsLagUntil time.Duration
 
 	// These describe the storage nodes, as of the last survey.
 	nodes nodeTable

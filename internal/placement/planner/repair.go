@@ -85,6 +85,9 @@ func (p *Planner) repairNeed(
 		if !n.zone.silent {
 			left = max(left, wait-(p.now-n.zone.silentUntil))
 		}
+		if left <= 0 && replica.Down() && p.mayBeBack(r, n, sinceReport) {
+			left = min(left+maxNewsDelay, p.policy.Settings.RepairWait, recheckAfter)
+		}
 		switch {
 		case why == InMaintenance:
 			if !soonest.exists() {
