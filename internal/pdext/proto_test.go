@@ -61,12 +61,14 @@ func extendedMessages() []any {
 	SetAccountedIn(held, 1)
 	MarkShutOut(held)
 	heartbeat := wholeHeartbeat.Encode(nil)
-	var command, questions, differing, demand pdpb.RegionHeartbeatResponse
+	var command, questions, differing, demand, receipt, wanted pdpb.RegionHeartbeatResponse
 	SetCopyRate(&command, 1)
 	LimitCopy(&command, 1, 1)
 	SetCorroborationRequests(&questions, nil)
 	SetDiffering(&differing, rangemap.BucketSet{})
 	DemandChecks(&demand)
+	SetReceipt(&receipt, 1)
+	SetWanted(&wanted, nil)
 	holding := AppendHolding(nil, Holding{})
 	lockReport := new(pdpb.GetGCSafePointRequest)
 	clearance := new(pdpb.GetGCSafePointResponse)
@@ -104,7 +106,9 @@ func extendedMessages() []any {
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.GetStoreResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: wholeReply.Encode()},
-		PackAnswers(nil, 1, nil),
+		AskForReceipt(PackAnswers(nil, 1, nil), 1),
+		&receipt,
+		&wanted,
 		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),
 		&demand, toPin, pinned,

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
 type reportBuffer struct {
 	reports [inboxSize]rangemap.Range
 	len     int
+	// receipt is due once these reports have been absorbed, unless it is 0.
+	receipt uint64
 }
 
 // inbox holds a stream's reports until they are applied to the range map. It has at most one of
@@ -29,10 +32,36 @@ type reportBuffer struct {
 type inbox struct {
 	// emptied wakes an add that is waiting for room. It holds one signal at most.
 	emptied chan struct{}
+	// receipts holds the latest receipt that has yet to be sent. The node waits for it, so it must
+	// not share the outbox, which drops messages.
+	receipts chan uint64
 
 	mu sync.Mutex
-	// waiting is nil if the inbox is empty.
-	waiting *reportBuffer
+	// waiting is nil if the inbox is empty, and absorbing unless empty is running.
+	waiting, absorbing *reportBuffer
+}
+
+func newInbox() inbox {
+	return inbox{emptied: make(chan struct{}, 1), receipts: make(chan uint64, 1)}
+}
+
+func (in *inbox) oweReceipt(serial uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if last := cmp.Or(in.waiting, in.absorbing); last != nil {
+		last.receipt = serial
+	} else {
+		in.issueReceipt(serial)
+	}
+}
+
+// issueReceipt needs in.mu to be held.
+func (in *inbox) issueReceipt(serial uint64) {
+	select {
+	case <-in.receipts: // The new one stands for this too.
+	default:
+	}
+	in.receipts <- serial
 }
 
 // add copies a report in, waiting for room if it must. It reports whether the inbox was empty, in
@@ -101,12 +130,20 @@ func (in *inbox) empty(absorb func([]rangemap.Range)) {
 	in.mu.Lock()
 	b := in.waiting
 	in.waiting = nil
+	in.absorbing = b
 	in.mu.Unlock()
 	select {
 	case in.emptied <- struct{}{}:
 	default: // A signal is pending already.
 	}
 	absorb(b.reports[:b.len])
+	in.mu.Lock()
+	in.absorbing = nil
+	if b.receipt != 0 {
+		in.issueReceipt(b.receipt)
+	}
+	in.mu.Unlock()
 	b.len = 0
+	b.receipt = 0
 	reportBuffers.Put(b)
 }

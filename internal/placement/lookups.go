@@ -111,19 +111,22 @@ func (l *Leader) draftAnswers(batch []draft, buffer []byte) ([]byte, error) {
 	}
 	l.ranges.readRoutes(func(m *rangemap.Map) {
 		for i := range batch {
-			buffer = batch[i].fill(m, upToDate, buffer)
+			buffer = batch[i].fill(l, m, upToDate, buffer)
 		}
 	})
 	return buffer, nil
 }
 
 // fill follows the rules of Leader.Route.
-func (d *draft) fill(m *rangemap.Map, upToDate bool, buffer []byte) []byte {
+func (d *draft) fill(l *Leader, m *rangemap.Map, upToDate bool, buffer []byte) []byte {
 	start := len(buffer)
 	buffer = fastlane.BeginLookupAnswer(buffer, fastlane.LookupAnswered)
 	for key := range fastlane.Keys(d.Keys()) {
 		r, isKnown := m.At(key)
 		if !isKnown || (!upToDate && !r.Fresh) {
+			if isKnown {
+				l.want(r.ID)
+			}
 			buffer = append(buffer, fastlane.NoRoute)
 			continue
 		}

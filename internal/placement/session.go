@@ -18,12 +18,12 @@ import (
 const outboxSize = 256
 
 // ErrReportAgain ends a session whose reports were lost through no fault of its node. The node then
-// opens a new one, on which it reports everything.
+// opens a new one, on which it makes up for them.
 var ErrReportAgain = errors.New("some reports could not be kept: report again")
 
 // Message goes to a storage node. It is one of: a command, the rejection of a range's report,
-// questions about claims, the answer to a digest, or a demand for quorum checks. An empty one only
-// tells the node the leader's fence.
+// questions about claims, the answer to a digest, a demand for quorum checks, a receipt, or the
+// ranges that are wanted first. An empty one only tells the node the leader's fence.
 type Message struct {
 	Command               *Command
 	Range                 rangemap.RangeID
@@ -31,6 +31,8 @@ type Message struct {
 	CorroborationRequests []pdext.CorroborationRequest
 	Differing             *rangemap.BucketSet
 	DemandsChecks         bool
+	Receipt               uint64
+	Wanted                []uint64
 }
 
 // Session is one storage node's stream of reports, and the way back for commands.
@@ -51,7 +53,7 @@ func (l *Leader) OpenSession(caller trust.Caller) *Session {
 	s := &Session{
 		leader: l,
 		caller: caller,
-		inbox:  inbox{emptied: make(chan struct{}, 1)},
+		inbox:  newInbox(),
 		outbox: make(chan Message, outboxSize),
 	}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
@@ -94,6 +96,9 @@ func (s *Session) Report(r rangemap.Range) {
 	}
 }
 
+// OweReceipt has the node sent a receipt, once the reports that are queued have been absorbed.
+func (s *Session) OweReceipt(serial uint64) { s.inbox.oweReceipt(serial) }
+
 // Reject tells the node why a report was not accepted. It returns false if the outbox was full.
 func (s *Session) Reject(id rangemap.RangeID, why error) bool {
 	s.leader.rejected.Add(1)
@@ -115,6 +120,8 @@ func (s *Session) Next() (Message, error) {
 	select {
 	case m := <-s.outbox:
 		return m, nil
+	case serial := <-s.inbox.receipts:
+		return Message{Receipt: serial}, nil
 	case <-s.ctx.Done():
 		return Message{}, s.Err()
 	}
@@ -127,18 +134,25 @@ func (s *Session) Next() (Message, error) {
 // the decoding of reports too, and it slows the followers that pull the changes. It sleeps less
 // once every range is fresh. A flood comes to an end however slowly it is handled, but periodic
 // reports that fell behind would stay behind, and would delay the news of a lost replica.
+//
+// It sleeps longest while the followers lag. No changed route can be given out until one of them
+// has caught up, which it never would if a flood were absorbed faster than it can pull.
 func (l *Leader) absorbReports() {
 	const (
-		burst       = time.Millisecond
-		restInFlood = 8 * time.Millisecond
-		usualRest   = time.Millisecond
+		burst            = time.Millisecond
+		restInFlood      = 8 * time.Millisecond
+		restForFollowers = 20 * time.Millisecond
+		usualRest        = time.Millisecond
 	)
 	var worked time.Duration
 	rest := restInFlood
+	followersLag := false
 	for {
 		if worked >= burst {
 			worked = 0
-			if l.member.Busy() {
+			if followersLag {
+				time.Sleep(restForFollowers)
+			} else if l.member.Busy() {
 				time.Sleep(rest)
 			}
 		}
@@ -155,6 +169,7 @@ func (l *Leader) absorbReports() {
 					if !claims.isBatching {
 						claims.sendQuestions()
 					}
+					followersLag = l.routes.FollowersLag()
 					rest = restInFlood
 					if m.AllFresh() {
 						rest = usualRest

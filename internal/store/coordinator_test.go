@@ -419,10 +419,22 @@ func (p *fakeCoordinator) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) 
 			p.confirm(reports, commands)
 			err = pdext.Unpack(reports, p.note)
 		}
+		if err == nil && pdext.SerialOf(reports) != 0 {
+			commands <- p.receiptFor(reports)
+		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (p *fakeCoordinator) receiptFor(
+	pack *pdpb.RegionHeartbeatRequest,
+) *pdpb.RegionHeartbeatResponse {
+	defer p.locked()()
+	receipt := &pdpb.RegionHeartbeatResponse{Header: p.header()}
+	pdext.SetReceipt(receipt, pdext.SerialOf(pack))
+	return receipt
 }
 
 // confirm answers a digest from a view of all that the fake coordinator has been told.

@@ -58,6 +58,6 @@ func (q *reportQueue) noteRecheck(r *replica, m wire.Message) {
 	r.recheck.agree(r, m.From)
 	if r.Majority(r.recheck.counts) {
 		r.recheck.passed = true
-		q.add(r)
+		q.addInBulk(r) // It keeps the urgency with which it was postponed.
 	}
 }

@@ -31,13 +31,23 @@ type confirmation struct {
 	// sentFor is the leader to which this stream has carried a digest, at sentAt.
 	sentFor leadership.Fence
 	sentAt  tick
+	// serial is the number of the digest's pack.
+	serial uint64
 }
 
-// beginStream arranges for a new stream to carry all that the coordinator may lack.
+// beginStream arranges for a new stream to carry all that the coordinator may lack. A digest finds
+// that, even if the leader is the same. But a report without a receipt may yet arrive after the
+// digest, so its range reports again.
 func (n *node) beginStream() {
-	n.confirmation.sentFor = leadership.Fence{}
-	if !n.confirmation.doneFor.Before(n.fence) {
+	n.confirmation = confirmation{}
+	receipted := n.reports.ranges.BeginStream()
+	if n.fence == (leadership.Fence{}) {
 		n.reportAll()
+	}
+	for _, r := range n.replicas {
+		if r.reportedInPack > receipted && r.reportedTo == n.fence {
+			n.reports.add(r)
+		}
 	}
 }
 
@@ -49,6 +59,7 @@ func (n *node) takeDigest() *rangemap.Digest {
 	}
 	c.sentFor = n.fence
 	c.sentAt = n.now
+	n.reports.ranges.DropBulk()
 	digest := new(rangemap.Digest)
 	for _, r := range n.replicas {
 		if !r.leads() {
@@ -91,13 +102,16 @@ func (n *node) reportDiffering(from leadership.Fence, differing rangemap.BucketS
 	n.confirmation.doneFor = from
 	for id, r := range n.replicas {
 		if differing.Has(rangemap.RangeID(id)) && r.leads() {
-			n.reports.add(r)
+			n.reports.addInBulk(r)
 		}
 	}
 }
 
 func (n *node) tickConfirmation() {
 	c := &n.confirmation
+	if n.reports.ranges.AwaitsReceipt(c.serial) {
+		c.sentAt = n.now // The leader is only slow, and a report of every range would not help it.
+	}
 	if c.doneFor.Before(c.sentFor) && n.now-c.sentAt > digestTimeoutTicks {
 		slog.Debug("a digest went unanswered, so every range reports", "node", n.id)
 		c.doneFor = c.sentFor

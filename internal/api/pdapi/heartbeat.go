@@ -91,7 +91,7 @@ func (p *Placement) receiveReports(
 		_, digest, err := pdext.DigestOf(message)
 		if !isPack || digest != nil || err != nil {
 			ahead.now(func() { takeReports(l, session, message) })
-		} else if packedBytes > 0 {
+		} else if packedBytes > 0 || pdext.SerialOf(message) != 0 {
 			// Any other field means nothing in a pack, and could take more memory than its size.
 			pack := &pdpb.RegionHeartbeatRequest{
 				Header: message.Header, XXX_unrecognized: message.XXX_unrecognized,
@@ -106,7 +106,7 @@ func takeReports(
 	l *placement.Leader, session *placement.Session, message *pdpb.RegionHeartbeatRequest,
 ) {
 	if session.Err() != nil {
-		return // The node reports everything again on its next stream.
+		return // The node makes up for it on its next stream.
 	}
 	isFresh := knewFence(l, message.Header)
 	node, digest, err := pdext.DigestOf(message)
@@ -128,6 +128,9 @@ func takeReports(
 	})
 	if err != nil {
 		session.Reject(0, err)
+	}
+	if serial := pdext.SerialOf(message); serial != 0 {
+		session.OweReceipt(serial)
 	}
 }
 
@@ -167,6 +170,12 @@ func sendMessages(
 		}
 		if message.DemandsChecks {
 			pdext.DemandChecks(out)
+		}
+		if message.Receipt != 0 {
+			pdext.SetReceipt(out, message.Receipt)
+		}
+		if len(message.Wanted) > 0 {
+			pdext.SetWanted(out, message.Wanted)
 		}
 		out.Header = headerOf(l, message.Rejected)
 		if err := stream.Send(out); err != nil {

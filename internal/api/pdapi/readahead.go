@@ -8,7 +8,8 @@ import (
 // A node's answers to the leader's questions travel on the stream of its reports. After the loss of
 // a zone, every node has some 12,000 reports to send, and a third of them need such an answer. If
 // the answers waited their turn, a million claims would be open at once, overflow, and be reported
-// again. So a stream is read ahead, and its answers are taken at once.
+// again. So a stream is read ahead, and its answers are taken at once. A node that waits for
+// receipts has only a few packs on its stream. The bounds are for those of release 0.1.1.
 
 const (
 	// maxReadAhead is in messages of one stream. It is room for 24,000 reports in packs.

@@ -176,6 +176,11 @@ func (s *Syncer) rewriteFile(f *routeFile) (saved routesync.Head, err error) {
 	err = f.write(f.header())
 	for err == nil && !saved.Last {
 		saved, err = s.appendChanges(f, saved.Next)
+		if !saved.Last {
+			// Millions of routes take seconds to write, and all members rewrite their files at
+			// about the same time. Lookups must not wait for that, so acknowledge from memory.
+			s.update(func() { s.saved = s.copy.Coverage() })
+		}
 	}
 	if err == nil {
 		err = f.fs.Rename(draft, f.path())

@@ -20,6 +20,11 @@ const (
 	catchUpTimeout = 2 * time.Second
 	// commitPause follows each watermark, so that the log takes at most 100 of them a second.
 	commitPause = 10 * time.Millisecond
+	// The followers lag if they have over maxLead changes to pull, which takes them half a second,
+	// or if a watermark has waited for lateWatermark while they have over a page to pull.
+	maxLead       = 32 << 10
+	pageOfChanges = 512
+	lateWatermark = 100 * time.Millisecond
 )
 
 // Term says which routes may be given out during one term of leadership.
@@ -27,6 +32,8 @@ type Term struct {
 	syncer *Syncer
 	// opened is closed once the leader is up to date, or has given up waiting for that.
 	opened chan struct{}
+	// gathered is closed once no more routes are expected soon. See AwaitRoutes.
+	gathered chan struct{}
 	// These spare lookups the lock. Within a term, a map that is up to date stays so, and so does a
 	// stamp that is allowed.
 	isUpToDate atomic.Bool
@@ -36,11 +43,13 @@ type Term struct {
 	core *routesync.Term
 	// wanted is the latest change of route for which an answer has waited.
 	wanted rangemap.Stamp
+	// proposedAt is since when a watermark has been on its way to the log, or zero.
+	proposedAt time.Time
 }
 
 // Lead begins a term, given the log's last watermark and purge. The caller must Run it.
 func (s *Syncer) Lead(fence leadership.Fence, logged routesync.Watermark, p routesync.Purge) *Term {
-	t := &Term{syncer: s, opened: make(chan struct{})}
+	t := &Term{syncer: s, opened: make(chan struct{}), gathered: make(chan struct{})}
 	s.update(func() { t.core = s.copy.Lead(fence, logged, p) })
 	return t
 }
@@ -53,6 +62,7 @@ func (t *Term) Run(ctx context.Context, commit func(routesync.Watermark) error) 
 	var gathering sync.WaitGroup
 	defer gathering.Wait()
 	gathering.Go(func() { t.catchUp(ctx) })
+	gathering.Go(func() { t.awaitGathered(ctx) })
 	due := func() bool { return !t.core.Allows(t.wanted) || t.core.WatermarkIsOutdated() }
 	for ctx.Err() == nil {
 		// Reports that change no route can bring the leader up to date, but they wake no waiter. So
@@ -61,13 +71,19 @@ func (t *Term) Run(ctx context.Context, commit func(routesync.Watermark) error) 
 			continue
 		}
 		var next routesync.Watermark
-		s.update(func() { next = t.core.Propose() })
+		s.update(func() {
+			next = t.core.Propose()
+			t.proposedAt = time.Now()
+		})
 		err := s.awaitSavedByMajority(ctx, next.Positions[0])
 		if err == nil {
 			err = commit(next)
 		}
 		if err == nil {
-			s.update(func() { t.core.Committed(next) })
+			s.update(func() {
+				t.core.Committed(next)
+				t.proposedAt = time.Time{}
+			})
 		}
 		machine.Sleep(ctx, commitPause)
 	}
@@ -89,6 +105,19 @@ func (t *Term) catchUp(ctx context.Context) {
 	if ctx.Err() == nil {
 		close(t.opened)
 	}
+}
+
+// FollowersLag says that the leader changes its map faster than a majority pulls the changes. The
+// caller holds the map's lock.
+func (t *Term) FollowersLag() bool {
+	var allowed rangemap.Stamp = maxLead
+	if !t.proposedAt.IsZero() && time.Since(t.proposedAt) > lateWatermark {
+		allowed = pageOfChanges
+	}
+	end := t.syncer.copy.End()
+	return !t.syncer.majority(true, func(p *peer) bool {
+		return p.warming || p.pulled.Stamp+allowed >= end.Stamp
+	})
 }
 
 // Open waits until routes may be read. If the leader is not up to date, only fresh ones may be

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/routesync"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -33,8 +34,9 @@ const (
 	// worth any special treatment.
 	manyRanges = 20_000
 	// digestGrace is how long a storage node's digest waits for a leader that is not up to date. It
-	// waits longer only while the leader is loading its file.
-	digestGrace = 250 * time.Millisecond
+	// waits longer while the leader loads its file, and up to maxGatherTime while routes come in.
+	digestGrace   = 250 * time.Millisecond
+	maxGatherTime = time.Minute
 )
 
 // Warming counts the members, this one included, that are known to be loading their routes.
@@ -126,13 +128,31 @@ func (t *Term) AwaitRoutes(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-time.After(digestGrace):
-		return t.syncer.awaitLoaded(ctx)
+	case <-t.gathered:
+		return nil
 	}
 }
 
-// awaitLoaded is not woken by changes of routes. Every storage node's stream waits here, and waking
-// them all for each page of the file would take far longer than loading it.
+// awaitGathered ends the wait of AwaitRoutes once no member is about to supply more routes.
+func (t *Term) awaitGathered(ctx context.Context) {
+	s := t.syncer
+	if s.awaitLoaded(ctx) != nil || !machine.Sleep(ctx, digestGrace) {
+		return
+	}
+	s.awaitFor(ctx, maxGatherTime, func() bool {
+		for _, p := range s.peers {
+			if p.hasMore || p.warming {
+				return t.core.UpToDate()
+			}
+		}
+		return true
+	})
+	if ctx.Err() == nil {
+		close(t.gathered)
+	}
+}
+
+// awaitLoaded returns once the file has been loaded. It is not woken by each of its pages.
 func (s *Syncer) awaitLoaded(ctx context.Context) error {
 	for {
 		addrs, changed := s.Members()
