@@ -110,7 +110,7 @@ func (f *Fleet) LoseZone() (mend func()) {
 }
 
 // LastTakenOver returns, for each node that takes over ranges when the zone is lost, the last of
-// them that it reports. The map's keys are node IDs.
+// them by key. Nodes report in no order, so these are a sample. The map's keys are node IDs.
 func (f *Fleet) LastTakenOver() map[uint64]int {
 	const zoneIsDead era = 1
 	last := map[uint64]int{}

@@ -9,7 +9,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/api/nodelist"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -38,8 +37,6 @@ type node struct {
 	// digest is nil until the node has reported everything once. It describes digestEra.
 	digest    *rangemap.Digest
 	digestEra era
-	// streamedTo is the last leader that a stream of reports was opened to.
-	streamedTo leadership.Fence
 	// windows counts the load windows that have ended.
 	windows int
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/reportqueue"
 )
 
 // These periods are those of a real storage node.
@@ -44,6 +45,9 @@ type session struct {
 	// differing carries the answer to a digest, and reportAgain the demand to report every range.
 	differing   chan rangemap.BucketSet
 	reportAgain chan struct{}
+	// backlog belongs to keepReporting, which takes the latest receipt from receipts.
+	backlog  *reportqueue.Queue[int]
+	receipts chan uint64
 
 	// rejected holds the ranges whose reports are to be sent again.
 	rejectedMu sync.Mutex
@@ -61,6 +65,7 @@ func (n *node) reportTo(ctx context.Context, leader leaderConn) (err error) {
 	s := &session{
 		node: n, pd: leader.pd, header: n.header(), rejected: map[int]bool{},
 		differing: make(chan rangemap.BucketSet, 1), reportAgain: make(chan struct{}, 1),
+		backlog: reportqueue.New[int](), receipts: make(chan uint64, 1),
 	}
 	fence := leader.fence
 	if fence == (leadership.Fence{}) {
@@ -83,10 +88,7 @@ func (n *node) reportTo(ctx context.Context, leader leaderConn) (err error) {
 		// A leader understands digests only if its answer to GetMembers carried a fence. PD's does
 		// not.
 		takesDigests := leader.fence != leadership.Fence{} && !n.config.Plain
-		// A second stream to one leader carries every report, since the first may have lost some.
-		isFirstStream := n.streamedTo != fence
-		n.streamedTo = fence
-		return s.keepReporting(ctx, takesDigests && isFirstStream)
+		return s.keepReporting(ctx, takesDigests)
 	})
 	tasks.Go(func() error { return s.keepBeating(ctx, leader) })
 	if n.process != nil {
@@ -210,6 +212,12 @@ func (s *session) receive() error {
 			offer(s.differing, buckets)
 		case pdext.DemandsChecks(message):
 			offer(s.reportAgain, struct{}{})
+		case pdext.ReceiptOf(message) != 0:
+			select {
+			case <-s.receipts: // The new one stands for this too.
+			default:
+			}
+			s.receipts <- pdext.ReceiptOf(message)
 		case len(questions) > 0:
 			// If this fails, so does the next Recv.
 			_ = s.send(pdext.PackAnswers(s.header, s.id(), s.corroborate(questions)))
@@ -262,7 +270,8 @@ func everyRange(int) bool { return true }
 func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err error) {
 	if s.process != nil {
 		// This names the node whose stream it is.
-		if err := s.send(pdext.PackAnswers(s.header, s.id(), nil)); err != nil {
+		name := pdext.AskForReceipt(pdext.PackAnswers(s.header, s.id(), nil), s.backlog.Seal())
+		if err := s.send(name); err != nil {
 			return err
 		}
 	}
@@ -280,7 +289,12 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 	defer retries.Stop()
 	for err == nil {
 		var isDue func(i int) bool
+		earlier := reported
 		select {
+		case serial := <-s.receipts:
+			s.backlog.NoteReceipt(serial)
+			err = s.sendBacklog(reported)
+			continue
 		case buckets := <-s.differing:
 			isDue = func(i int) bool {
 				return s.isBusy(i) || buckets.Has(rangemap.RangeID(s.rangeID(i)))
@@ -306,6 +320,11 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		if s.keepsBacklog() {
+			s.enqueue(earlier, reported, isDue)
+			err = s.sendBacklog(reported)
+			continue
+		}
 		for message := range s.messages(s.header, reported, isDue) {
 			err = s.send(message)
 			if err != nil {
@@ -319,12 +338,25 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 // sendFirstReports prepares its messages before the flood begins, so that the flood's time is the
 // coordinator's and not ours.
 func (s *session) sendFirstReports(ctx context.Context, now era) error {
-	messages := slices.Collect(s.messages(s.header, now, everyRange))
+	var messages []*pdpb.RegionHeartbeatRequest
+	if s.keepsBacklog() {
+		s.enqueue(now, now, everyRange)
+	} else {
+		messages = slices.Collect(s.messages(s.header, now, everyRange))
+	}
 	s.digestOf(now)
 	s.announceReady()
 	select {
 	case <-s.flood:
-		return s.send(messages...)
+		if !s.keepsBacklog() {
+			return s.send(messages...)
+		}
+		select {
+		case serial := <-s.receipts:
+			s.backlog.NoteReceipt(serial)
+		case <-time.After(retryPause): // This leader sends none.
+		}
+		return s.sendBacklog(now)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
