@@ -201,6 +201,7 @@ func (r *run) loseZone(ctx context.Context, row *Row) error {
 		returned[i] = uint64(i%r.Nodes.Stores + 1)
 	}
 	row.from = time.Now()
+	defer r.timeStatus(ctx, row)()
 	mend := r.Nodes.LoseZone()
 	if err := r.awaitRoutes(ctx, successors); err != nil {
 		return err
