@@ -10,7 +10,7 @@ import (
 // race detector can see that session read what the event writes.
 func TestASessionThatEndsReadsNothingOfItsLastEvent(t *testing.T) {
 	inbox := make(chan event)
-	n := &node{process: &process{inbox: inbox}}
+	n := &node{process: &process{inbox: inbox}, reports: newReportQueue()}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- (&session{process: n.process}).sendReports(ctx) }()
