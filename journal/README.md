@@ -88,6 +88,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | entry | what it decides |
 |---|---|
+| [report-floods](report-floods.md) | Why nodes keep their backlog of reports, and `status` counts ranges in the background. |
 | [millions-of-ranges](millions-of-ranges.md) | What stopped the coordinator at 1,000 nodes and 4 million ranges. |
 | [range-map](range-map.md) | How the leader holds 640,000 ranges without pointers, and absorbs their reports. |
 | [what-the-log-holds](what-the-log-holds.md) | Why routes are not in the Raft log. Partly replaced. |
