@@ -49,6 +49,17 @@ Each commit's digests were compared with its parent's, on 300 plain and 120 stra
 
 Digests do not reach the registry, TLS or most of `primary`. Those rest on their tests and mutants.
 
+## The race detector
+
+It reported no race in `store`, `placement`, or the packages split from them. It ran on three crowded cores, without mutants and simulators.
+`store`'s own tests overran 30 minutes in one process, in `TestANodesReturnDoesNotFillTheOtherNodesMemory`, so the remaining 283 ran one to a process. Of those, 280 passed.
+
+| test | under the detector |
+|---|---|
+| `TestRangesThatWaitTheirTurnAfterAPowerCutNeedNoNewEntry` | Failed. It also fails at c0d3ce96, in two runs of three. |
+| `TestCrashInALargeTurnDoesNotLeaveAReplicaTwoChangesBehind` | Failed. It was not tried at c0d3ce96. |
+| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` | Did not end within 270 s. |
+
 ## What went wrong, and what was found
 
 - The old comment called five fields safe outside the loop that were not, among them the map of banned nodes. The split found no use of them there.
