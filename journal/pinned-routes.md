@@ -41,4 +41,4 @@ makes at most 10,000 calls a second for new pins, each for up to 4,096 routes.
 
 - The first request to each range, in each term of the coordinator, waits for its node's next call. Pinning all ranges of a dead peer in advance would end that.
 - A recall voids all of a node's pins, and not only that of the route.
-- There is no Spin model. The rules have scripted tests and mutants in `internal/placement/pins_test.go`, and two tests of real processes in `txntest`.
+- `spec/pins.pml` has one holder and one range, and no purge. The rules also have scripted tests and mutants in `internal/placement/pins_test.go`, and two tests of real processes in `txntest`.

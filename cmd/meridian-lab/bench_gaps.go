@@ -15,7 +15,7 @@ type benchGapsCmd struct {
 
 	Stores    int           `default:"9" help:"Storage node processes."`
 	Ranges    int           `default:"900" help:"Ranges."`
-	Pause     time.Duration `default:"250ms" help:"The time between one account's transfers."`
+	Pause     time.Duration `default:"1s" help:"The time between one account's transfers."`
 	Duration  time.Duration `default:"15s" help:"How long each fault lasts."`
 	Plaintext bool          `help:"Do without TLS."`
 

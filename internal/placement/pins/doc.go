@@ -32,5 +32,5 @@
 // seen a timestamp beyond the lease. A lookup would then still have named every other node of the
 // route for those keys. That is what the gateway would have asked for, and it rests on no clock.
 //
-// journal/pinned-routes.md has the designs that were rejected.
+// spec/pins.pml is a model of these rules, and journal/pinned-routes.md has the rejected designs.
 package pins
