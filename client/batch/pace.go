@@ -6,7 +6,13 @@ package batch
 // trips long, and there more batches only lengthen the queue. So a long round trip earns more
 // batches in flight only where there is evidence that no queue is its cause.
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+// defaultMaxInFlight lets a request wait for an eighth of a long round trip before it is sent.
+const defaultMaxInFlight = 8
 
 // Pace sets the least time from one batch to the next, as a busy frontend demands. Requests gather
 // meanwhile. They still join only a batch that has not been sent, so P1 is not affected.
@@ -71,7 +77,7 @@ func (q *Queue[T]) noteSteadiness(took time.Duration) {
 // queue.
 const enoughUnpaced = 16
 
-// inFlightLimit is the most that any of the rules in Policy allows, up to half a window.
+// inFlightLimit is the most that any of the rules in Policy allows.
 func (q *Queue[T]) inFlightLimit() int {
 	limit := q.policy.InFlight
 	if !q.policy.Paced || q.unpacedAnswers == enoughUnpaced {
@@ -83,7 +89,7 @@ func (q *Queue[T]) inFlightLimit() int {
 	if q.policy.FineStride > 0 && 2*q.interval < q.leastHeld {
 		limit = max(limit, int(q.leastHeld/q.policy.FineStride))
 	}
-	return min(limit, Window/2)
+	return min(limit, cmp.Or(q.policy.MaxInFlight, defaultMaxInFlight))
 }
 
 // WakeAt is when Next must be called again, if nothing else happens: at RetryAt, or when the

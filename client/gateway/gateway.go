@@ -15,12 +15,13 @@ const ReviewEvery = time.Second
 // policy leaves the time of each retry to the hedger, through SetTimeout. So MinRetry only caps how
 // far one stall can raise the queue's estimate of the round trip.
 var policy = batch.Policy{
-	Capacity:   1 << 17,
-	InFlight:   1,
-	MinRetry:   12 * time.Millisecond,
-	Stride:     10 * time.Millisecond,
-	FineStride: 1250 * time.Microsecond,
-	Paced:      true,
+	Capacity:    1 << 17,
+	InFlight:    1,
+	MinRetry:    12 * time.Millisecond,
+	Stride:      10 * time.Millisecond,
+	FineStride:  1250 * time.Microsecond,
+	Paced:       true,
+	MaxInFlight: batch.Window / 2,
 }
 
 // Network is the I/O that a Gateway's owner does for it. No method may block, or call the Gateway.

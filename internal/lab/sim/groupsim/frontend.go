@@ -21,6 +21,7 @@ var policy = batch.Policy{
 	MinRetry: 10 * time.Millisecond,
 	MaxRetry: time.Second,
 	Backoff:  4,
+	Window:   16,
 }
 
 // plainFrontend stands in for a loop of package frontend, with a client that never leaves it.
