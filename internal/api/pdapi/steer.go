@@ -39,6 +39,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -83,6 +84,7 @@ type Steering struct {
 	// failedReviews counts the reviews in a row whose quorum check got no answer.
 	failedReviews atomic.Int32
 	sent          sentClients
+	distances     distances
 
 	avoidMu sync.Mutex
 	avoided map[hostAndFrontend]avoidance
@@ -99,6 +101,7 @@ type SteeringConfig struct {
 	// frontend's list of frontends, which shows an election up to 250 ms late.
 	Leader  func() string
 	IsRelay bool
+	Zone    zone.Name
 	// Off disables steering: a member names the true leader, and a relay names itself.
 	Off bool
 	// TrustsRelays allows clients to be sent to relays in a cluster with TLS. See trustrelays.go.
@@ -128,6 +131,9 @@ func (s *Steering) Condition() http.Handler { return s.surveyor }
 // stockConn is what is known of the client on one connection.
 type stockConn struct {
 	host string
+	// roundTrip is zero if it is not known. Only Run uses consideredAt (distance.go).
+	roundTrip    time.Duration
+	consideredAt time.Time
 
 	mu sync.Mutex
 	// discovers means that the client has looked for the leader here. So it follows GetMembers, and
@@ -154,7 +160,7 @@ func stockConnOf(ctx context.Context) *stockConn {
 	if found, ok := values.Load(stockConnKey{}); ok {
 		return found.(*stockConn)
 	}
-	conn := new(stockConn)
+	conn := &stockConn{roundTrip: port.RoundTripOf(ctx)}
 	if from, ok := peer.FromContext(ctx); ok {
 		conn.host, _, _ = net.SplitHostPort(from.Addr.String())
 	}
@@ -229,6 +235,7 @@ func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.G
 		return nil
 	}
 	conn := stockConnOf(ctx)
+	s.distances.note(time.Now(), conn.host, conn.roundTrip)
 	addr := s.frontendFor(ctx, conn)
 	if addr == "" {
 		return nil
@@ -475,7 +482,12 @@ func (s *Steering) reviewStreams(inRow *streamReview) {
 		return
 	}
 	s.failedReviews.Store(0)
-	better := destinations(candidate{isRelay: s.config.IsRelay, condition: own.condition}, others)
+	self := candidate{isRelay: s.config.IsRelay, zone: s.config.Zone, condition: own.condition}
+	better := destinations(self, others)
+	// The best wait is zero until a few have been measured.
+	if len(better) == 0 && own.BestWait > 0 {
+		s.moveDistantClients(self, others)
+	}
 	doublings := min(before.moved, firstMoveDivisor)
 	quota := 1 + (len(streams)<<doublings)/firstMoveDivisor
 	if len(better) > 0 && before.moved == 0 {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 const (
@@ -34,6 +36,7 @@ const (
 // candidate is a member or relay that has just had an answer from a leader.
 type candidate struct {
 	addr              string
+	zone              zone.Name
 	isRelay, isLeader bool
 	condition
 	// measuredAt is when its condition arrived, which may have been cached since.

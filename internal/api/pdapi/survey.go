@@ -123,7 +123,7 @@ func (s *surveyor) survey(self string, wanted func(addr string) bool) []candidat
 	var members, relays []candidate
 	leader := s.leader()
 	for _, listed := range s.candidates() {
-		f := candidate{addr: listed.Addr, isLeader: listed.Addr == leader}
+		f := candidate{addr: listed.Addr, zone: listed.Zone, isLeader: listed.Addr == leader}
 		f.isRelay = listed.Flags&fastlane.IsMember == 0
 		switch {
 		case listed.Flags&fastlane.IsDown != 0 || !wanted(f.addr):

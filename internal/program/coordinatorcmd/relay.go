@@ -103,10 +103,12 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	relay.Steering = pdapi.NewSteering(pdapi.SteeringConfig{
 		Frontend: d, Dialer: dialer, Members: group.Members, IsRelay: true, Off: c.NoSteering,
 		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
+		Zone: ownZone,
 	})
 	mux := metrics.NewMux(id, coordmetrics.Frontend(d), coordmetrics.Gate(gate))
 	revoked.HandleCount(mux)
 	mux.Handle(pdapi.ConditionPattern, relay.Condition())
+	mux.Handle(pdapi.DistancePattern, relay.Distances())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)
 	mux.Handle(placement.RoutePattern, placement.NameRelays(d.Frontends, forwarder.Routes(nil)))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
