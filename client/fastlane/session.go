@@ -45,8 +45,7 @@ type Session struct {
 	// WantsLeaderClock tells a member that the caller reads the longer PollReply.
 	WantsLeaderClock bool
 	// WantsZones tells a frontend that the caller reads zones in a roster.
-	WantsZones     bool
-	WantsForecasts bool
+	WantsZones bool
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
@@ -91,7 +90,6 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
-	s.WantsForecasts = Features(hello.Serial)&FeatureForecasts != 0
 	if s.WantsCalls {
 		s.maxFrame = headerSize + MaxCall
 	}

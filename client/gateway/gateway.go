@@ -244,13 +244,6 @@ type Outcome struct {
 // Awaits says whether an answer to a batch would serve any request.
 func (g *Gateway[T]) Awaits(serial uint64) bool { return g.queue.IsOpen(serial) }
 
-// Preview is batch.Queue.Preview.
-func (g *Gateway[T]) Preview(
-	serial uint64, last timestamp.Timestamp, show func(who *T, ts timestamp.Timestamp),
-) {
-	g.queue.Preview(serial, last, show)
-}
-
 // AnswerDueAt is the earliest that an awaited answer can arrive. It returns false if there is none.
 func (g *Gateway[T]) AnswerDueAt() (time.Duration, bool) { return g.queue.AnswerDueAt() }
 

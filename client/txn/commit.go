@@ -31,9 +31,6 @@ const (
 // Commit writes all of the transaction's changes, or none. An error means none, unless it is
 // ErrUndetermined. A second call returns the result of the first.
 func (t *Txn) Commit(ctx context.Context) error {
-	if _, err := t.awaitStart(ctx); err != nil {
-		return err
-	}
 	if t.hasEnded {
 		return t.result
 	}

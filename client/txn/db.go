@@ -73,12 +73,11 @@ func WithInterceptor(intercept grpc.UnaryClientInterceptor) Option {
 // been tried for a minute.
 type DB struct {
 	// certs is nil without TLS.
-	certs      *client.Certificates
-	oracle     *client.Client
-	router     *client.Router
-	nodes      *nodes
-	leaders    leaders
-	readsEarly bool
+	certs   *client.Certificates
+	oracle  *client.Client
+	router  *client.Router
+	nodes   *nodes
+	leaders leaders
 	// routeChecker is used only under TLS.
 	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.
@@ -100,22 +99,16 @@ func Open(ctx context.Context, addrs []string, opts ...Option) (*DB, error) {
 	if o.certs != nil {
 		o.client = append(o.client, client.WithTLS(o.certs.CoordinatorTLS()))
 	}
-	// An interceptor would see unconfirmed timestamps, and what was read with them.
-	readsEarly := len(o.interceptors) == 0
-	if readsEarly {
-		o.client = append(o.client, client.WithForecasts())
-	}
 	oracle, err := client.Dial(ctx, addrs, o.client...)
 	if err != nil {
 		return nil, err
 	}
 	router := oracle.NewRouter()
 	db := &DB{
-		certs:      o.certs,
-		oracle:     oracle,
-		readsEarly: readsEarly,
-		router:     router,
-		cleanups:   semaphore.NewWeighted(maxCleanups),
+		certs:    o.certs,
+		oracle:   oracle,
+		router:   router,
+		cleanups: semaphore.NewWeighted(maxCleanups),
 	}
 	dial := []grpc.DialOption{grpc.WithChainUnaryInterceptor(o.interceptors...)}
 	if o.certs != nil {
@@ -146,15 +139,10 @@ func (db *DB) Timestamp(ctx context.Context) (client.Timestamp, error) {
 	if err != nil {
 		return 0, fmt.Errorf("no timestamp: %w", err)
 	}
-	db.noteIssued(ts)
-	return ts, nil
-}
-
-func (db *DB) noteIssued(ts client.Timestamp) {
 	for {
 		newest := db.newest.Load()
 		if uint64(ts) <= newest || db.newest.CompareAndSwap(newest, uint64(ts)) {
-			return
+			return ts, nil
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/client"
-	"github.com/ledgerline/meridian/client/internal/early"
 )
 
 // Txn is a transaction. It is for one goroutine at a time. It sends no write before Commit, so one
@@ -18,9 +17,6 @@ type Txn struct {
 	snapshot Snapshot
 	// began is just before the start timestamp was taken.
 	began time.Time
-	// start is nil once the snapshot has its timestamp (early.go). startCtx is that of Update.
-	start    *early.Request
-	startCtx context.Context
 	// writes is by key.
 	writes map[string]*kvrpcpb.Mutation
 
@@ -42,10 +38,7 @@ func (db *DB) Begin(ctx context.Context) (*Txn, error) {
 }
 
 // StartTS is the timestamp of the transaction's snapshot, and also its ID.
-func (t *Txn) StartTS() client.Timestamp {
-	_, _ = t.awaitStart(t.startCtx) // If that fails, so does Commit.
-	return t.snapshot.ts
-}
+func (t *Txn) StartTS() client.Timestamp { return t.snapshot.ts }
 
 // CommitTS is the timestamp from which the transaction's writes are seen. It is 0 unless Commit has
 // written something.
@@ -104,8 +97,7 @@ func (t *Txn) Get(ctx context.Context, key []byte) ([]byte, error) {
 	if value, isWritten := t.written(key); isWritten {
 		return value, nil
 	}
-	found, err := t.readStored(ctx, [][]byte{key})
-	return found[string(key)], err
+	return t.snapshot.Get(ctx, key)
 }
 
 // BatchGet is Snapshot.BatchGet, with the transaction's own writes on top.
@@ -114,7 +106,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) (map[string][]byte, e
 		_, isWritten := t.written(key)
 		return isWritten
 	})
-	found, err := t.readStored(ctx, unwritten)
+	found, err := t.snapshot.BatchGet(ctx, unwritten)
 	if err != nil {
 		return nil, err
 	}
@@ -137,9 +129,6 @@ func (t *Txn) ReverseScan(ctx context.Context, start, end []byte, limit int) ([]
 }
 
 func (t *Txn) scan(ctx context.Context, wanted scan) ([]Pair, error) {
-	if _, err := t.awaitStart(ctx); err != nil {
-		return nil, err
-	}
 	var own []Pair
 	stored := wanted
 	for _, write := range t.writes {

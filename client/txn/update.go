@@ -13,7 +13,7 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 	began := time.Now()
 	var pauses backoff
 	for {
-		t, err := db.beginEarly(ctx)
+		t, err := db.Begin(ctx)
 		if err != nil {
 			return err
 		}
@@ -33,11 +33,11 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 // Get returns a key's current value, or nil if it has none. It also settles a write of that key
 // which has ended in ErrUndetermined: if this read does not see that write, no read ever will.
 func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
-	t, err := db.beginEarly(ctx)
+	now, err := db.Timestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return t.Get(ctx, key)
+	return db.Snapshot(now).Get(ctx, key)
 }
 
 // Put sets a key's value, in a transaction of its own.
@@ -88,7 +88,7 @@ func (db *DB) DeleteSpan(ctx context.Context, start, end []byte) (deleted int, _
 	for {
 		var page []Pair
 		err := db.Update(ctx, func(t *Txn) (err error) {
-			page, err = t.scan(ctx, rest)
+			page, err = t.snapshot.scan(ctx, rest)
 			for _, pair := range page {
 				t.Delete(pair.Key)
 			}

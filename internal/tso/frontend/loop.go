@@ -28,9 +28,8 @@ type requester struct {
 	// from is zero if the request came over the session's connection.
 	from udp.Addr
 	// paced says that the gateway understands pacing, and wants an interval with its answer.
-	paced       bool
-	wasForecast bool
-	arrivedAt   time.Duration
+	paced     bool
+	arrivedAt time.Duration
 }
 
 // loop is one core's share of a frontend: an event loop with its own sockets, its own sessions with
@@ -66,12 +65,11 @@ type loop struct {
 
 	// now is read again after each read from a socket or the inbox. That matters for safety: a
 	// member's reply to a poll must be based on a time after the poll arrived.
-	now       time.Duration
-	queue     *batch.Queue[requester]
-	terms     termQueue
-	prover    *prover
-	checker   checker
-	forecasts forecasts
+	now     time.Duration
+	queue   *batch.Queue[requester]
+	terms   termQueue
+	prover  *prover
+	checker checker
 	// grant is the last one that was split among requests.
 	grant   leadership.PollReply
 	scratch [fastlane.MaxDatagram]byte
@@ -382,7 +380,6 @@ func (l *loop) readReplies() {
 // settle answers the requests of a batch whose grant a majority has confirmed.
 func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
 	l.grant = *grant
-	l.forecasts.noteConfirmed(l.now, serial)
 	var answers uint64
 	waited := l.queue.Answer(l.now, serial, grant.Last,
 		func(who *requester, last timestamp.Timestamp) {
@@ -399,11 +396,7 @@ func (l *loop) answer(who *requester, last timestamp.Timestamp) {
 		who.waiter.Answer(last, l.grant.Fence, nil)
 		return
 	}
-	var holderClock []byte
-	if who.wasForecast {
-		holderClock = le.AppendUint64(nil, uint64(l.grant.LeaderClock))
-	}
-	l.answerGateway(who, last, holderClock)
+	l.answerGateway(who, last, nil)
 }
 
 // answerGateway answers by the way that the request came: as a datagram, or over the connection.

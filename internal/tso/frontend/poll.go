@@ -93,7 +93,6 @@ func (l *loop) check(check quorum.Check[origin]) {
 		own = leadership.PollReply{}
 	}
 	l.checker.Start(l.now, check, &own)
-	l.forecast(&check.Origin, &own)
 }
 
 // Polls is the evidence for leadership.Node.ObservePolls.
@@ -135,7 +134,6 @@ func (l *loop) takeReply(
 		return
 	}
 	newLeader := l.checker.Reply(l.now, link.Addr, serial, v)
-	l.forecast(l.checker.OriginOf(serial), v)
 	if newLeader && v.Granted {
 		l.frontend.noteLeader(v.Fence)
 	} else if newLeader {

@@ -233,9 +233,6 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsLeaderClock {
 			s.Features |= fastlane.FeatureLeaderClock
 		}
-		if s.WantsForecasts && fe.config.Member != nil {
-			s.Features |= fastlane.FeatureForecasts
-		}
 		if s.WantsZones {
 			s.Features |= fastlane.FeatureZones
 		}
