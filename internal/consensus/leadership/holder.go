@@ -104,8 +104,6 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 		return s
 	}
 	s.serves = true
-	s.grantsFrom = n.takeover.movedAt + successorsWait
-	s.aloneUntil = n.clockLeaseEnd()
 	s.reply.Voters = n.votersOfGrant(n.state.Members)
 	s.leaseEnd = inTerm.leaseEnd
 	if n.holdsApart() {

@@ -99,8 +99,6 @@ type standing struct {
 	leaseEnd time.Duration
 	// supportEnd, unless it is zero, is when the reply stops counting (timekeeping.go).
 	supportEnd time.Duration
-	// Grants begin at grantsFrom, and need no quorum check until aloneUntil (clocklease.go).
-	grantsFrom, aloneUntil time.Duration
 }
 
 func (s *standing) grants(now time.Duration) bool { return s.serves && now < s.leaseEnd }
@@ -173,10 +171,6 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 	}
 	v.Granted = asked.grants(now) && count <= timestamp.MaxCount
 	v.Granted = v.Granted && (count == 0 || now < s.timestampsEnd)
-	v.Granted = v.Granted && now >= asked.grantsFrom
-	if now < asked.aloneUntil {
-		v.Voters = Voters{v.Voters[0]}
-	}
 	if v.Granted && count > 0 {
 		v.Last, v.Granted = s.oracle.Take(count, max(s.clock.Millis(now), s.passedMillis))
 	}
