@@ -262,3 +262,8 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - Writing 1,000 keys in 1,000 ranges takes 3.3 s, against 66 ms in one range. The likely cause is `requestsAtOnce` in `client/txn`.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
 - On an overloaded machine, a few seeds of the storage simulator [did not repeat their digests](taking-the-node-apart.md).
+
+## Zones
+
+- After `rule set` in a new cluster whose leader changed at that moment, the last copy several times seemed to wait for about 60 s (`bench zones`).
+- With west down in 2+2+1, a read takes two far round trips after its timestamp, and a transfer about 13 in all. Nobody has traced them.
