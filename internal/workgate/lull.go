@@ -17,10 +17,11 @@ const (
 	lullEvery = 4 * time.Millisecond
 	// Work that passes no turnstile can keep a lull from coming, so the wait ends after
 	// maxLullWait.
-	maxLullWait = time.Millisecond
-	// lullPoll is so short that it is over before the sleeper's processor has gone idle, which
-	// would round it up to a millisecond.
-	lullPoll = 20 * time.Microsecond
+	maxLullWait = 10 * time.Millisecond
+	// The first pause is so short that it is over before the sleeper's processor has gone idle,
+	// which would round it up to a millisecond. Later ones double, or the sleepers could themselves
+	// keep a slow processor from stealing.
+	firstLullPause = 20 * time.Microsecond
 )
 
 // Lulls makes turnstiles stop together. The zero value is ready, and is safe for concurrent use.
@@ -38,11 +39,13 @@ func (l *Lulls) NewTurnstile() *Turnstile {
 
 // awaitIfDue returns once any turnstile has lately seen the run queues empty.
 func (l *Lulls) awaitIfDue() {
-	for began := time.Now(); time.Since(l.lastAt.Get()) > lullEvery; time.Sleep(lullPoll) {
+	began := time.Now()
+	for pause := firstLullPause; time.Since(l.lastAt.Get()) > lullEvery; pause *= 2 {
 		if time.Since(began) > maxLullWait || runnableGoroutines() == 0 {
 			l.lastAt.Set(time.Now())
 			return
 		}
+		time.Sleep(pause)
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	longRound  = time.Millisecond
 )
 
-// Turnstile lets a round of goroutines pass for each trip that the last of them makes through Go's
+// Turnstile lets a round of goroutines pass for each trip that another makes through Go's
 // global run queue. That trip is immediate while a processor is idle, and otherwise takes as long
 // as Raft would wait. So a turnstile needs no estimate of costs. It is safe for concurrent use, and
 // a nil one is open.
@@ -25,6 +25,7 @@ type Turnstile struct {
 	// These are the size and the start of that round. They belong to whoever has its last ticket.
 	size    int
 	beganAt time.Time
+	garbage *[64]byte
 	// lulls may be nil.
 	lulls *Lulls
 }
@@ -56,9 +57,16 @@ func (t *Turnstile) Pass() {
 		return
 	}
 	isLast := <-t.tickets
-	if !isLast {
-		return
+	if isLast {
+		go t.endRound()
 	}
+}
+
+// endRound allocates, on a goroutine that has no credit with the garbage collector. It therefore
+// waits whenever the collector parks those that have passed. They would otherwise seem to be done,
+// and hundreds of them would gather there and be woken together.
+func (t *Turnstile) endRound() {
+	t.garbage = new([64]byte)
 	runtime.Gosched()
 	if t.lulls != nil {
 		t.lulls.awaitIfDue()
