@@ -42,7 +42,10 @@ func TestMutantsOfTheGuardsAgainstStormsAreCaught(t *testing.T) {
 			"!e.searches.Allow()", "false", "gateways cost"},
 		"a backlog moves the lead": {"TestALeaderWithABacklog",
 			"internal/consensus/linkmap/judge.go",
-			"m.group.HasBacklog", "false", "a load that follows"},
+			"leastGain = busyMargin", "", "a load that follows"},
+		"one collection moves the lead": {"TestALeaderWithABacklog",
+			"internal/consensus/linkmap/judge.go",
+			"patience = busyPatience", "", "a slow second"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}

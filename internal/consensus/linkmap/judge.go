@@ -15,6 +15,8 @@ const (
 	// busyMargin takes its place while the leader has a backlog. That load slows its answers a
 	// little, and would follow the lead to any other member.
 	busyMargin = 50 * time.Millisecond
+	// Such a leader must also be slow for busyPatience longer, which outlasts a garbage collection.
+	busyPatience = 3 * time.Second
 	// Below minLoad timestamps a second, the group counts as idle, and no member is judged better
 	// than the leader.
 	minLoad = 20
@@ -204,9 +206,13 @@ func (m *Map) betterMember(
 		isUrgent := isCutOff ||
 			m.compareWithLeader(weighted, leader, member, backoff.Margin).better()
 
+		var patience time.Duration
+		if m.group.HasBacklog && !isCutOff {
+			patience = busyPatience
+		}
 		record := j.thisTerm.candidates[member.Name]
-		isDue := record.urgently.note(step, 0, better && isUrgent, c.worse())
-		hasWaited := record.atAll.note(step, backoff.Patience, better, c.worse())
+		isDue := record.urgently.note(step, patience, better && isUrgent, c.worse())
+		hasWaited := record.atAll.note(step, patience+backoff.Patience, better, c.worse())
 		candidates[member.Name] = record
 		isOutranked := m.group.rank(member) > worstRank
 		if better && (isUrgent || hasWaited || backoff.Patience == 0) {

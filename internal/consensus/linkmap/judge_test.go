@@ -338,5 +338,7 @@ func TestALeaderWithABacklogHandsOverOnlyIfItIsFarSlower(t *testing.T) {
 	w.expect(t, "a load that follows the leader", 0, 0)
 	w.spoil(is("a"), slow(200*ms))
 	w.run(time.Second)
+	w.expect(t, "a slow second", 0, 0)
+	w.run(busyPatience)
 	w.expect(t, "a slow link", 1, 1)
 }
