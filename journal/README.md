@@ -132,6 +132,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
 | [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
+| [run-queues](run-queues.md) | Why the target's load collapsed in spite of the work gate, and what ended that. |
 | [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
 | [route-feed](route-feed.md) | How gateways get all routes in advance, from servers that need not be believed. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |

@@ -2,7 +2,7 @@
 
 Timestamps had been timed without TLS, routes or storage nodes, and it is those together that stop them.
 `meridian-lab bench all` runs all of them on one machine, checks every answer, and plays events on one cluster.
-Its first run at full size found that 10,000 lookups a second stopped timestamps with no fault at all.
+Its first run at full size found that 10,000 lookups a second stopped timestamps with no fault at all. [run-queues.md](run-queues.md) has the causes, and later figures.
 
 ## Choices
 

@@ -1,7 +1,7 @@
 # The work gate, and cheap lookups
 
 With no fault at all, lookups of routes deposed the leader and stopped timestamps. Members and relays now pace all other work by its estimated processor time, and
-Routers ask in compact, merged frames. [Package workgate](../internal/workgate/doc.go) has the rule. [storms.md](storms.md) has the earlier steps.
+Routers ask in compact, merged frames. [Package workgate](../internal/workgate/doc.go) has the rule. [storms.md](storms.md) has the earlier steps, and [run-queues.md](run-queues.md) the later ones.
 
 ## How we knew
 

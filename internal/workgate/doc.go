@@ -21,5 +21,11 @@
 // Work whose caller has left is dropped when its turn comes, at no cost. Work that would make a
 // queue too long is refused at once.
 //
-// journal/work-gate.md has the measurements.
+// # Before the gate
+//
+// TLS and HTTP/2 run before anything knows what a request is. If thousands of connections have data
+// at once, that alone fills the run queues. So their goroutines first pass a [Turnstile], which
+// lets them into the scheduler a few at a time, and stops for [Lulls] in which the queues drain.
+//
+// journal/work-gate.md and journal/run-queues.md have the measurements.
 package workgate
