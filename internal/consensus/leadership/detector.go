@@ -38,6 +38,8 @@ const (
 	noisySlack     = 45 * time.Millisecond
 	noiseMemory    = 4 * time.Second
 	maxNoiseMemory = 16 * time.Second
+	// If the round trip then stays longer for pathSettles, the path has changed, and is not noisy.
+	pathSettles = 500 * time.Millisecond
 
 	// deafTimeout replaces the slack for a leader whose heartbeats still arrive. Either that leader
 	// cannot hear us, or the network has just become slower, and then its answers are on their way.
@@ -109,6 +111,8 @@ type detector struct {
 	overdue                      ID
 	overdueSince, overdueHeardAt time.Duration
 	noisyUntil                   time.Duration
+	// The round trip was overdueRoundTrip in that wait, and has been longer since longerSince.
+	overdueRoundTrip, longerSince time.Duration
 
 	lag lag
 
@@ -168,6 +172,7 @@ func (d *detector) noteOverdue(leader *peer) {
 		d.overdue = leader.ID()
 		d.overdueSince = d.since
 		d.overdueHeardAt = leader.heardAt
+		d.overdueRoundTrip = leader.minRoundTrip()
 	}
 }
 
@@ -193,6 +198,11 @@ func (d *detector) look(now, unansweredSince, roundTrip time.Duration) {
 	step := now - d.lookedAt
 	d.lookedAt = now
 	d.roundTrip = roundTrip
+	if roundTrip <= d.overdueRoundTrip+minHolderSlack {
+		d.longerSince = now
+	} else if now-d.longerSince > pathSettles {
+		d.noisyUntil = 0
+	}
 	d.alarms = max(d.alarms-step, 0)
 	d.longestDelay = max(d.longestDelay-step/forgetDelay, 0)
 	if unansweredSince != d.since {
@@ -325,9 +335,10 @@ func (n *Node) judge(leader *peer, term uint64) verdict {
 		since = max(d.polls.UnansweredSince, leader.confirmed)
 	}
 	d.look(n.Now, since, leader.minRoundTrip())
-	// Another member may have begun its wait a little earlier, and have asked for our pre-vote
-	// already. Three quarters of the slack are then enough, so that it need not ask again.
-	seconding := n.election.early != nil && n.election.earlyAt > d.since
+	// Another member may have begun its wait a little earlier, and have asked for our pre-vote or
+	// promise already. Three quarters of the slack are then enough, so that it need not ask again.
+	seconding := (n.election.early != nil && n.election.earlyAt > d.since) ||
+		(n.takeover.early.Epoch != 0 && n.takeover.earlyAt > d.since)
 	if seconding && d.waited > leader.minRoundTrip()+d.slack()*3/4 {
 		d.alarm()
 	}
