@@ -245,15 +245,14 @@ func (d *detector) failed(roundTrip, diskWrite time.Duration) bool {
 	if d.watchesHolder {
 		return d.alarmed
 	}
-	electionTime := roundTripsToElect*roundTrip + writesToElect*diskWrite
-	return d.alarmed && d.alarms <= maxAlarms && d.waited > electionTime
+	return d.alarmed && d.alarms <= maxAlarms && d.waited > roundTrip+diskWrite/writesToElect
 }
 
 // tooSoonToElect says whether to ignore a pre-vote that this member has been given, judging by the
 // round trip that it has just taken. If the whole network has suddenly become slow, the leader may
 // only be late, and an election would take longer than waiting for it.
 func (n *Node) tooSoonToElect(voter *peer) bool {
-	electionTime := roundTripsToElect * voter.lastRoundTrip()
+	electionTime := voter.lastRoundTrip()
 	// The leader's process may have been replaced by one that is heard but does not lead, so the
 	// time since its last heartbeat counts too.
 	silence := max(n.Now-n.election.heardLeader, n.silence(n.peer(n.election.leader)))
