@@ -245,14 +245,15 @@ func (d *detector) failed(roundTrip, diskWrite time.Duration) bool {
 	if d.watchesHolder {
 		return d.alarmed
 	}
-	return d.alarmed && d.alarms <= maxAlarms && d.waited > roundTrip+diskWrite/writesToElect
+	electionTime := roundTripsToElect*roundTrip + writesToElect*diskWrite
+	return d.alarmed && d.alarms <= maxAlarms && d.waited > electionTime
 }
 
 // tooSoonToElect says whether to ignore a pre-vote that this member has been given, judging by the
 // round trip that it has just taken. If the whole network has suddenly become slow, the leader may
 // only be late, and an election would take longer than waiting for it.
 func (n *Node) tooSoonToElect(voter *peer) bool {
-	electionTime := voter.lastRoundTrip()
+	electionTime := roundTripsToElect * voter.lastRoundTrip()
 	// The leader's process may have been replaced by one that is heard but does not lead, so the
 	// time since its last heartbeat counts too.
 	silence := max(n.Now-n.election.heardLeader, n.silence(n.peer(n.election.leader)))

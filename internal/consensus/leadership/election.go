@@ -129,9 +129,6 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 			// The member whose turn it is cannot win our vote, so there is no use in waiting for
 			// it.
 			e.campaignAt = n.Now
-		} else if e.suspecting && !e.yielded {
-			n.keepBallot(p, asPreVote(m))
-			return
 		}
 	case pb.MsgPreVoteResp:
 		if !m.GetReject() && (e.yielded || n.tooSoonToElect(p)) {
@@ -236,13 +233,7 @@ func (n *Node) suspect() {
 		e.campaignAt += sickDelay
 	}
 	_ = n.raft.ForgetLeader() // It has no way to fail.
-	if n.fitness() != Sick {
-		e.inLine = false
-		e.campaignAt = n.Now + 3*n.turn()
-		_ = n.raft.Campaign()
-		n.drainRaft()
-	}
-	if early := e.early; early != nil && n.Now-e.earlyAt < maxLeaderTimeout {
+	if early := e.early; early != nil && n.Now-e.earlyAt < maxSlack {
 		if p := n.peerWithVoterID(ID(early.GetFrom())); p != nil {
 			n.stepElection(p, early)
 		}

@@ -13,7 +13,7 @@ import (
 // and every member tells its part in the lease how far those have got.
 
 // leaseLevel is the format level from which the timestamp lease is apart from Raft's leadership.
-const leaseLevel = 99 // This trial never uses the lease.
+const leaseLevel = 2
 
 // eraEntries follows the eras in a member's log.
 type eraEntries struct {

@@ -32,7 +32,7 @@ func (n *Node) oracle() *oracle.Oracle {
 	if tenure := n.lease.Tenure(); tenure != nil {
 		return tenure.Oracle
 	}
-	if n.grantsEarly() {
+	if n.serving() && !n.usesLease() {
 		return n.leading.oracle
 	}
 	return nil
@@ -80,7 +80,7 @@ func (n *Node) askVoters(m Message) {
 // used is the timestamp above which the ceiling must leave room.
 func (n *Node) used() timestamp.Timestamp {
 	if n.state.ActiveFormatLevel() < leaseLevel {
-		return n.leading.oracle.Issued() + reservedBlock
+		return n.leading.oracle.Issued()
 	}
 	return n.lease.Report(n.Now).Bound
 }

@@ -187,12 +187,6 @@ func (n *Node) currentServingState() *ServingState {
 	if n.diskState == Verified && n.ready.Err == nil {
 		s.term = n.standingInTerm()
 		s.timestamps = s.term
-		s.expectsLease = n.election.suspecting
-		if n.grantsEarly() && !n.serving() {
-			s.timestamps.serves = true
-			s.timestamps.leaseEnd = n.leading.electedAt + leaseDuration
-			s.timestamps.reply.Voters = n.votersOfGrant(n.state.Members)
-		}
 		if n.usesLease() {
 			s.timestamps = n.standingInEpoch(s.term)
 			s.expectsLease = n.expectsLease()
