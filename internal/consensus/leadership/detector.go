@@ -111,6 +111,8 @@ type detector struct {
 	overdue                      ID
 	overdueSince, overdueHeardAt time.Duration
 	noisyUntil                   time.Duration
+	// noise is the most by which the leader has been late since the network became noisy.
+	noise time.Duration
 	// The round trip was overdueRoundTrip in that wait, and has been longer since longerSince.
 	overdueRoundTrip, longerSince time.Duration
 
@@ -157,7 +159,7 @@ func (d *detector) holderSlack() time.Duration {
 		return max(noisySlack, min(2*d.roundTrip, vacantAfter))
 	}
 	if d.noisy() {
-		return max(maxHolderSlack, min(2*d.roundTrip, vacantAfter))
+		return max(maxHolderSlack, min(d.noise+d.noise/4, 2*d.roundTrip, vacantAfter))
 	}
 	most := max(maxHolderSlack, min(2*d.roundTrip-maxSlack, vacantAfter))
 	return min(max(2*d.longestDelay, minHolderSlack), most)
@@ -189,6 +191,10 @@ func (n *Node) noteFalseAlarm() {
 		d.overdue = 0
 	} else if overdue.confirmed > d.overdueSince {
 		d.overdue = 0
+		if !d.noisy() {
+			d.noise = 0
+		}
+		d.noise = max(d.noise, n.Now-d.overdueSince-d.overdueRoundTrip)
 		d.noisyUntil = min(max(d.noisyUntil, n.Now)+noiseMemory, n.Now+maxNoiseMemory)
 	}
 }
