@@ -10,7 +10,7 @@ fell from 203 to 72 ms with sites 20 ms apart.
 
 | option | built | verdict |
 |---|---|---|
-| A shorter Raft election, with a block of timestamps reserved for the next term | no | It needs 2.5 round trips and a write. Each false alarm still moves placement and time, so the detector must stay slow. |
+| A shorter Raft election, with a block of timestamps reserved for the next term | as a trial | It needs 2.5 round trips and a write. Each false alarm still moves placement and time, so the detector must stay slow. |
 | A lease whose bounds travel in poll replies | no | Uniqueness would depend on every tally, also in deployed gateways. A restarted member cannot catch up with a promise in flight (`lease/catch-up`). |
 | **A lease within eras that the log begins** | yes | Frontends and proofs keep their rule, with the epoch in place of the term. |
 
@@ -67,6 +67,58 @@ The holder and its voters now prolong that, and the worst of 60 such runs is 125
 
 **The slack is not tuned.** Its 6 to 12 ms pass the simulator's hiccups, but were not compared with other values at the peak, and ten minutes of hiccups there were not run.
 
+## The lease against a shorter election
+
+The commit "leadership: try a shorter election in place of the lease" has the alternative, built only far enough to be timed. It still waits for the candidate's own write.
+In `BenchmarkStall` a frozen leader cost 25, 81, 206 and 214 ms with it, and 18, 69, 174 and 152 ms with the lease.
+
+The two then alternated three times on a quiet machine of 32 cores, with `bench failover --tls --gateways 30 --rate 3000 --faults 3`. Each figure is a stall in milliseconds, of nine faults
+(six or eight in the last row). The eight layouts ran at once on four cores each, which made every one noisy, and was too little for five members with relays.
+So the table compares the designs, and overstates both. **The lease misses every target for a frozen leader in it.** No finished run had an error or a wrong answer.
+
+| leader | members | sites apart | election, median | election, worst | lease, median | lease, worst |
+|---|---|---|---|---|---|---|
+| frozen | 3 | 2 | 58 | 65 | 31 | 42 |
+| frozen | 3 | 20 | 100 | 124 | 101 | 119 |
+| frozen | 3 | 60 | 270 | 284 | 249 | 309 |
+| frozen | 3 | 10, 70, 60 | 230 | 263 | 199 | 229 |
+| frozen | 5, and 3 relays | 2 | 225 | 399 | 87 | 149 |
+| frozen | 5, and 3 relays | 20 | 145 | 160 | 112 | 149 |
+| frozen | 5, and 3 relays | 60 | 252 | 1222 | 229 | 347 |
+| frozen | 5, and 3 relays | 10, 70, 60 | 194 | 208 | 190 | 207 |
+| cut off | 3 | 2 | 61 | 71 | 31 | 41 |
+| cut off | 3 | 20 | 116 | 125 | 107 | 131 |
+| cut off | 3 | 60 | 249 | 309 | 223 | 255 |
+| cut off | 3 | 10, 70, 60 | 237 | 263 | 195 | 244 |
+| cut off | 5, and 3 relays | 2 | 108 | 256 | 77 | 150 |
+| cut off | 5, and 3 relays | 20 | 163 | 530 | 121 | 172 |
+| cut off | 5, and 3 relays | 60 | 260 | 965 | 222 | 249 |
+| cut off | 5, and 3 relays | 10, 70, 60 | 227 | 261 | 224 | 292 |
+| disk hung | 3 | 2 | 34 | 52 | 28 | 43 |
+| disk hung | 3 | 20 | 44 | 64 | 55 | 83 |
+| disk hung | 3 | 60 | 107 | 113 | 104 | 110 |
+| disk hung | 3 | 10, 70, 60 | 140 | 148 | 133 | 138 |
+| disk hung | 5, and 3 relays | 2 | 63 | 79 | 64 | 89 |
+| disk hung | 5, and 3 relays | 20 | 74 | 122 | 80 | 116 |
+| disk hung | 5, and 3 relays | 60 | 156 | 179 | 116 | 228 |
+| disk hung | 5, and 3 relays | 10, 70, 60 | 120 | 160 | 116 | 136 |
+
+## The detector on noisy machines
+
+A trace at 60 ms showed two kinds of fault. With the usual slack of 16 ms they cost 215 to 219 ms. After any false alarm the slack was 100 ms, and a fault cost 299 ms. Three changes followed, of which the table above has the first two.
+
+- A path that has become longer no longer counts as noise. The benchmark makes one at its start, so its first fault was always slow: 299 ms, and then 248 ms, in one run each.
+- A claim shortens a voter's slack by a quarter. In the simulator that gains 3.5 ms at 10, 70 and 60 ms, and nothing elsewhere.
+- In noise, the slack is a quarter above the longest false alarm, and no longer two round trips. These are medians of five simulated runs at 60 ms.
+
+| noise | wait in the noise, before | after | a frozen leader after it, before | after |
+|---|---|---|---|---|
+| pauses of 20 ms | 84 | 84 | 202 | 188 |
+| pauses of 50 ms | 117 | 118 | 258 | 220 |
+| jitter of 10 ms each way | 124 | 122 | 252 | 252 |
+
+The worst run with jitter rose from 260 to 275 ms. With all three changes, six real faults on a heavily loaded machine took 209 to 288 ms at 60 ms, and 159 to 207 ms at 10, 70 and 60 ms.
+
 ## Where the code goes beyond the first model
 
 - **Raises have no messages of their own.** Every header has the member's epoch and bound, and members copy them from each other. That also carries the holder's clock to
@@ -91,5 +143,5 @@ The holder and its voters now prolong that, and the worst of 60 such runs is 125
 A failure within a round trip of an era's entry, or while another member of three has just restarted, costs an election and a jump to the ceiling.
 An era stops timestamps for about a round trip, and for as much longer as the leader's disk is slower than its followers', up to 0.1 s.
 
-The simulator has run about 14,000 fresh seeds of the 100,000 that were planned, with no violation: 9,000 storms, 4,500 upgrade storms and 750 hard storms.
-None of them had the last fix of [put-back-voter](bugs/put-back-voter.md). The model's `long` lines have not been run since it gained its two options, except for `three-copying` and `three-slow-check`.
+Since [the rule of doubt](doubt.md), the simulator has run about 54,000 fresh seeds of all its storms, of the 100,000 that were planned, with no violation.
+The model's `long` lines have not been run since it gained its two options, except for `three-copying` and `three-slow-check`.
