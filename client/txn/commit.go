@@ -35,6 +35,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 		return t.result
 	}
 	t.hasEnded = true
+	defer t.hold.Release()
 	if len(t.writes) > 0 {
 		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS())}
 		t.commitTS, t.result = c.run(ctx)

@@ -21,6 +21,9 @@ var (
 	// ErrUndetermined says that a transaction may have been committed. Do not run it again before
 	// DB.TxnStatus, or a read of one of its keys, has shown that it was not.
 	ErrUndetermined = errors.New("the outcome of the transaction is undetermined")
+	// ErrTooOld says that garbage collection has passed a snapshot or a transaction. Unless the
+	// error is also ErrUndetermined, nothing was written. Begin a new transaction.
+	ErrTooOld = errors.New("the snapshot is too old (see `meridian gc`)")
 )
 
 const (
@@ -130,6 +133,9 @@ func (db *DB) Close() error {
 	db.router.Close()
 	return db.oracle.Close()
 }
+
+// AwaitFeed waits until the routes are loaded, if the DB was opened with client.WithRouteFeed.
+func (db *DB) AwaitFeed(ctx context.Context) error { return db.router.AwaitFeed(ctx) }
 
 // Timestamp returns a new timestamp, which is above that of every commit that has ended.
 func (db *DB) Timestamp(ctx context.Context) (client.Timestamp, error) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"golang.org/x/sync/errgroup"
@@ -185,6 +186,8 @@ func errorOf(objection *kvrpcpb.KeyError) error {
 		return fmt.Errorf("%w, at the key %.64q", ErrConflict, objection.Conflict.Key)
 	case objection.Retryable != "":
 		return fmt.Errorf("%w: %s", ErrConflict, objection.Retryable)
+	case strings.Contains(objection.Abort, "is below the GC safe point"):
+		return fmt.Errorf("%w: %s", ErrTooOld, objection.Abort)
 	case objection.Abort != "":
 		return fmt.Errorf("a storage node has refused: %s", objection.Abort)
 	}

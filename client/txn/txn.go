@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,16 +12,17 @@ import (
 	"github.com/ledgerline/meridian/client"
 )
 
-// Txn is a transaction. It is for one goroutine at a time. It sends no write before Commit, so one
-// that is not wanted can simply be dropped.
+// Txn is a transaction. It is for one goroutine at a time. It sends no write before Commit.
+// Until then, or until Rollback, it keeps garbage collection from passing its snapshot.
 type Txn struct {
 	snapshot Snapshot
+	hold     *client.Hold
 	// began is just before the start timestamp was taken.
 	began time.Time
 	// writes is by key.
 	writes map[string]*kvrpcpb.Mutation
 
-	// hasEnded is set by Commit, with the other two.
+	// hasEnded is set by Commit or Rollback, with the other two.
 	hasEnded bool
 	commitTS client.Timestamp
 	result   error
@@ -33,8 +35,24 @@ func (db *DB) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	writes := map[string]*kvrpcpb.Mutation{}
-	return &Txn{snapshot: Snapshot{db, startTS}, began: began, writes: writes}, nil
+	return &Txn{
+		snapshot: Snapshot{db, startTS},
+		hold:     db.oracle.Hold(startTS),
+		began:    began,
+		writes:   map[string]*kvrpcpb.Mutation{},
+	}, nil
+}
+
+var errRolledBack = errors.New("the transaction has been rolled back: begin a new one")
+
+// Rollback ends a transaction without writing. After Commit it does nothing, so it can be deferred.
+// A transaction that is merely dropped holds old versions until Go's garbage collector finds it.
+func (t *Txn) Rollback() {
+	if !t.hasEnded {
+		t.hasEnded = true
+		t.result = errRolledBack
+		t.hold.Release()
+	}
 }
 
 // StartTS is the timestamp of the transaction's snapshot, and also its ID.
@@ -52,7 +70,7 @@ func (t *Txn) Primary() []byte {
 	return nil
 }
 
-// Put sets a key's value. Like Delete and Lock, it panics if Commit has been called.
+// Put sets a key's value. Like Delete and Lock, it panics if the transaction has ended.
 func (t *Txn) Put(key, value []byte) { t.write(kvrpcpb.Op_Put, key, notNil(bytes.Clone(value))) }
 
 // Delete removes a key's value.

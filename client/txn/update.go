@@ -18,6 +18,7 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 			return err
 		}
 		if err := change(t); err != nil {
+			t.Rollback()
 			return err
 		}
 		err = t.Commit(ctx)

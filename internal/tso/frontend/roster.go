@@ -239,6 +239,7 @@ func (fe *Frontend) announce(ctx context.Context) {
 			fe.relayPollGap.Store(int64(relayPollGap(listed, fe.steering.LoopsInUse())))
 		}
 		fe.tenants.review(now, listed)
+		fe.holds.age(turn)
 		fe.reporter.noteLoad(self, listed)
 		polledByBusyFrontend := fe.config.Member != nil && slices.ContainsFunc(listed, isBusy)
 		fe.nearPeak.Store(isBusy(self) || polledByBusyFrontend)

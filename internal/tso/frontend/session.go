@@ -308,6 +308,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		}
 		if f.Kind == fastlane.Check {
 			s.checkedAt.Store(int64(now))
+			fe.holds.note(s, f.Serial)
 			paidUntil += checkCost
 			_ = conn.SetDeadline(time.Now().Add(idleTime))
 			frontends, _ := fastlane.ParseFrontends(nil, f.Body)
