@@ -18,7 +18,7 @@ import (
 
 var (
 	loopTypes   = []string{"node", "replica", "group", "follower"}
-	sharedTypes = []string{"process", "server", "ranges", "session", "collector"}
+	sharedTypes = []string{"process", "server", "ranges", "session"}
 	// spawners are the functions that call their argument on another goroutine.
 	spawners = []string{"Go", "inBackground", "AfterFunc", "Compact"}
 )

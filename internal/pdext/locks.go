@@ -13,6 +13,7 @@ const (
 	lockReportField protowire.Number = 7701 + iota
 	oldLockKeyField
 	clearanceField
+	resolvesField
 )
 
 const (
@@ -48,6 +49,9 @@ type Clearance struct {
 	Searching uint64
 	// Unmatched are the ranges of the report that did not count, and must be reported again.
 	Unmatched []uint64
+	// Resolves says that the safe point moves by itself, so the nodes must resolve the locks that
+	// they find. Otherwise that is left to whoever has moved it, as under PD.
+	Resolves bool
 }
 
 // SetLockReport adds a report to a request for the safe point.
@@ -84,6 +88,9 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 func SetClearance(answer *pdpb.GetGCSafePointResponse, c Clearance) {
 	values := append([]uint64{c.Cleared, c.Searching}, c.Unmatched...)
 	answer.XXX_unrecognized = field(clearanceField, values...)
+	if c.Resolves {
+		answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(resolvesField, 1)...)
+	}
 }
 
 // ClearanceOf returns an answer's clearance. If it has none, that is zero, which clears nothing.
@@ -93,7 +100,10 @@ func ClearanceOf(answer *pdpb.GetGCSafePointResponse) Clearance {
 	if len(values) < fixed {
 		return Clearance{}
 	}
-	return Clearance{Cleared: values[0], Searching: values[1], Unmatched: values[fixed:]}
+	return Clearance{
+		Cleared: values[0], Searching: values[1], Unmatched: values[fixed:],
+		Resolves: len(list(answer.XXX_unrecognized, resolvesField, 1)) > 0,
+	}
 }
 
 // shortened copies the part of a key that is reported.

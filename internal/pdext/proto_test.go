@@ -73,7 +73,7 @@ func extendedMessages() []any {
 	lockReport := new(pdpb.GetGCSafePointRequest)
 	clearance := new(pdpb.GetGCSafePointResponse)
 	SetLockReport(lockReport, LockReport{})
-	SetClearance(clearance, Clearance{})
+	SetClearance(clearance, Clearance{Resolves: true})
 	probe := new(pdpb.GetStoreRequest)
 	notarized := new(pdpb.GetStoreResponse)
 	SetNotaryProbe(probe, notary.Probe{})

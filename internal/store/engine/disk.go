@@ -121,7 +121,8 @@ func diskOptions(fs vfs.FS) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 	}
-	options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, mvcc.NewLockCollector)
+	options.BlockPropertyCollectors = append(options.BlockPropertyCollectors,
+		mvcc.NewLockCollector, mvcc.NewTimeCollector)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// A copy then goes straight to the lowest level, and no compaction has to write it again.
 	options.Experimental.IngestSplit = func() bool { return true }

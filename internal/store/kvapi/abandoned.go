@@ -2,6 +2,7 @@ package kvapi
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -19,7 +20,7 @@ import (
 //
 // So the node that refuses has the primary's range do what any other client would. That range takes
 // nothing on trust, since the node's certificate may be stolen. It goes by its own records and the
-// oracle's time, and so never undoes a commit, or a transaction whose primary lock is alive.
+// oracle's time, and so never undoes a commit, or a live transaction above the GC safe point.
 
 // abandonedAge is how old a transaction without a primary lock must be before a node can have it
 // ended. That lock may still be on its way. This is the shortest time to live that client-go sets.
@@ -42,18 +43,20 @@ func (s *server) endAbandoned(ctx context.Context, locks []*kvrpcpb.LockInfo) {
 		}
 		asked[lock.LockVersion] = true
 		txn := Txn{lock.LockVersion, string(lock.PrimaryLock)}
-		txns.Go(func() error {
-			if _, leads := s.ranges.Leading(keycodec.Encode(lock.PrimaryLock)); leads {
-				return ExpireHere(ctx, s.ranges, s.issued, txn)
-			}
-			return s.ranges.Expire(ctx, txn)
-		})
+		txns.Go(func() error { return expire(ctx, s.ranges, s.issued, txn) })
 	}
 	_ = txns.Wait()
 }
 
-// ExpireHere rolls a transaction back if it is abandoned. It fails unless this node leads the range
-// of the primary key.
+func expire(ctx context.Context, ranges Ranges, issued *Issued, txn Txn) error {
+	if _, leads := ranges.Leading(keycodec.Encode([]byte(txn.Primary))); leads {
+		return ExpireHere(ctx, ranges, issued, txn)
+	}
+	return ranges.Expire(ctx, txn)
+}
+
+// ExpireHere rolls a transaction back if it is abandoned, or undecided below the GC safe point. It
+// fails unless this node leads the range of the primary key.
 func ExpireHere(ctx context.Context, ranges Ranges, issued *Issued, txn Txn) error {
 	primary := []byte(txn.Primary)
 	route, leads := ranges.Leading(keycodec.Encode(primary))
@@ -70,7 +73,9 @@ func ExpireHere(ctx context.Context, ranges Ranges, issued *Issued, txn Txn) err
 		}
 	}
 	now, expired := issued.hasOutlived(ctx, lock)
-	if !expired || !hasExpiredAt(now, lock) {
+	if txn.StartTS < ranges.SafePoint() {
+		now = math.MaxUint64 // Or else its heartbeats could hold up garbage collection for ever.
+	} else if !expired || !hasExpiredAt(now, lock) {
 		return nil
 	}
 	// The lock is judged again at apply. Without VerifyIsPrimary, a caller could name a secondary

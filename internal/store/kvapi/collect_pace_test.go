@@ -52,7 +52,7 @@ func TestOldVersionsAreCollectedAsFastAsTheyAreMade(t *testing.T) {
 	must(txns.GC(t.Context(), safePoint)) // In the stand-in, this only resolves the locks.
 	loop := &busyLoop{Ranges: cluster, joined: make(chan struct{})}
 	ok(kvapi.Collect(t.Context(), loop, cluster.DB, safePoint))
-	if left := must(mvcc.FindGarbage(cluster.DB, nil, safePoint, len(keys))); len(left) > 0 {
+	if left := must(kvapi.FindGarbage(cluster.DB, safePoint, len(keys))); len(left) > 0 {
 		t.Errorf("%d keys still have old versions", len(left))
 	}
 	if questions := loop.questions.Load(); questions == 0 || questions > 20 {

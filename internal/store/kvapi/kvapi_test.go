@@ -161,7 +161,7 @@ func TestCollectionKeepsOnlyWhatTheSafePointSees(t *testing.T) {
 	}
 	safePoint := must(txns.GC(ctx, must(txns.GetTimestamp(ctx))))
 	ok(kvapi.Collect(ctx, cluster, cluster.DB, safePoint))
-	if left := must(mvcc.FindGarbage(cluster.DB, nil, safePoint, 10)); len(left) > 0 {
+	if left := must(kvapi.FindGarbage(cluster.DB, safePoint, 10)); len(left) > 0 {
 		t.Errorf("garbage is left in %q", left)
 	}
 	value := must(txns.GetSnapshot(safePoint).Get(ctx, []byte("k299"))).Value

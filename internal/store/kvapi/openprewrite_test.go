@@ -115,7 +115,7 @@ func TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt(t *testing.T) {
 			if err := prewrite(); (err != nil) != c.refused {
 				t.Fatalf("the prewrite got %v", err)
 			}
-			lock, _ := mvcc.FindLock(db, mvcc.Range{}, nil, at(0))
+			lock := firstLock(db, at(0))
 			if got := lock.GetMinCommitTs(); !c.refused && got != at(c.want)+1 {
 				t.Errorf("min_commit_ts is %d, and not %d", got, at(c.want)+1)
 			}

@@ -148,7 +148,7 @@ func TestAReadThatIsPassedOnRaisesOnlyAPrimaryLock(t *testing.T) {
 			t.Fatal(err)
 		}
 		raiseIf("after")
-		lock, _ := mvcc.FindLock(r.db, mvcc.Range{}, nil, atMillis(20))
+		lock := firstLock(r.db, atMillis(20))
 		if got := lock.GetMinCommitTs(); got != c.want+1 {
 			t.Errorf("%s: min_commit_ts is %d, and not %d", name, got, c.want+1)
 		}

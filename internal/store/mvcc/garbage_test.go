@@ -52,11 +52,12 @@ func TestTheSearchesFindWhatALookupFinds(t *testing.T) {
 				locked = append(locked, string(key))
 			}
 		}
-		found, err := FindGarbage(batch, nil, safePoint, 10)
+		found, err := GarbageSearch{SafePoint: safePoint}.Find(t.Context(), batch, 10)
 		if err != nil || fmt.Sprintf("%s", found) != fmt.Sprint(garbage) {
 			t.Fatalf("found garbage in %s, and not in %s: %v", found, garbage, err)
 		}
-		first, err := FindLock(batch, Range{}, nil, safePoint)
+		locks, err := FindLocks(batch, Range{}, nil, safePoint, 1)
+		first := append(locks, nil)[0]
 		if err != nil || string(first.GetKey()) != append(locked, "")[0] {
 			t.Fatalf("found the lock %v, and not the first of %s: %v", first, locked, err)
 		}
@@ -68,7 +69,7 @@ func TestTheSearchForGarbageCanBeCancelled(t *testing.T) {
 	Seed(db, []byte("a"), nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := FindGarbageUntil(ctx, db, nil, 1, 1); !errors.Is(err, context.Canceled) {
+	if _, err := (GarbageSearch{SafePoint: 1}).Find(ctx, db, 1); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

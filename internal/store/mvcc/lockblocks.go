@@ -34,6 +34,10 @@ func (lockMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
 	return sstable.BlockInterval{}, nil
 }
 
+func blocksWithLocks() pebble.BlockPropertyFilter {
+	return sstable.NewBlockIntervalFilter(lockProperty, 0, 1, nil)
+}
+
 func isLockKey(key []byte) bool {
 	if !bytes.HasSuffix(key, []byte{kindLock}) {
 		return false
@@ -48,7 +52,7 @@ func SearchLocks(
 	data pebble.Reader, goOn func() bool, visit func(position []byte, l *kvrpcpb.LockInfo),
 ) (stoppedAt []byte, isComplete bool, _ error) {
 	lower, upper := Span(nil, nil)
-	filter := sstable.NewBlockIntervalFilter(lockProperty, 0, 1, nil)
+	filter := blocksWithLocks()
 	entries, err := data.NewIter(&pebble.IterOptions{
 		LowerBound: lower, UpperBound: upper, PointKeyFilters: []pebble.BlockPropertyFilter{filter},
 	})

@@ -9,16 +9,17 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 )
 
-// FindLock returns the range's first lock, at or after the key start, of a transaction that began
-// below safePoint. It returns nil if there is none.
-func FindLock(
-	data pebble.Reader, r Range, start []byte, safePoint uint64,
-) (*kvrpcpb.LockInfo, error) {
+// FindLocks returns up to limit of the range's locks, in order from the key start, whose
+// transactions began below a timestamp.
+func FindLocks(
+	data pebble.Reader, r Range, start []byte, below uint64, limit int,
+) (found []*kvrpcpb.LockInfo, _ error) {
 	a := &access{data: data, Range: r}
-	var found *kvrpcpb.LockInfo
 	for l := range a.locks(start, nil) {
-		if l.LockVersion < safePoint {
-			found = l.LockInfo
+		if l.LockVersion < below {
+			found = append(found, l.LockInfo)
+		}
+		if len(found) == limit {
 			break
 		}
 	}
@@ -26,7 +27,7 @@ func FindLock(
 }
 
 // locks yields the range's locks between two transactional keys. An empty end is no bound. It steps
-// over every entry, which is many times faster than a seek and a lookup for each key.
+// over every entry of the blocks that have a lock, which is many times faster than seeking.
 func (a *access) locks(start, end []byte) iter.Seq[*lock] {
 	if len(end) > 0 {
 		end = keycodec.Encode(end)
@@ -48,6 +49,6 @@ func (a *access) locks(start, end []byte) iter.Seq[*lock] {
 					return
 				}
 			}
-		})
+		}, blocksWithLocks())
 	}
 }

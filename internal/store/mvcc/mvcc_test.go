@@ -118,7 +118,7 @@ func TestTranscripts(t *testing.T) {
 			if d.Cmd == "stored" {
 				entries := 0
 				walk(db, nil, nil, func([]byte, int) bool { entries++; return true })
-				garbage, _ := FindGarbage(db, nil, latest, 10)
+				garbage, _ := GarbageSearch{SafePoint: latest}.Find(t.Context(), db, 10)
 				return fmt.Sprintf("%d entries, garbage in %s, marks %+v",
 					entries, garbage, r.Watermarks)
 			}

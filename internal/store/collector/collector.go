@@ -1,0 +1,92 @@
+// Package collector is a storage node's part in garbage collection. It searches the ranges that the
+// node leads for old locks, and resolves them. It removes old versions only at a safe point that
+// the coordinator has cleared, which means that no range in the cluster has a lock below it. The
+// comment of package internal/gc has the argument.
+//
+// Both jobs take one range at a time, and rest in between. They read without waking the range, and
+// skip the blocks that have no lock or no recent version. So a range at rest costs two quorum
+// checks for each safe point.
+package collector
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+const (
+	// Each job rests for restFactor times as long as it has worked, and so takes at most a quarter
+	// of a core. On a busy node the work takes longer, and the rests with it.
+	restFactor = 3
+	// minRest spreads out the quorum checks of ranges that have nothing to do.
+	minRest = 2 * time.Millisecond
+	// maxRest keeps a timeout or a pause from being taken for work.
+	maxRest = time.Second
+)
+
+// Replica is one of the node's replicas.
+type Replica struct {
+	// Route is nil unless the node believes that it leads the range.
+	Route kvapi.Route
+	// Start and End are the range's bounds.
+	Start, End []byte
+}
+
+// Config is what the collector needs of its node. All of it runs outside the node's loop.
+type Config struct {
+	Node   uint64
+	Now    func() time.Duration
+	Ranges kvapi.Ranges
+	Issued *kvapi.Issued
+	// Replicas lists the node's replicas.
+	Replicas func(context.Context) ([]Replica, error)
+	// Read is kvapi.Ranges.Read, but does not count towards the node's load or latency.
+	Read func(context.Context, kvapi.Route, func(pebble.Reader, mvcc.Range) error) error
+	// Report calls the coordinator. Ranges.SafePoint must then be at least that of the answer.
+	Report func(context.Context, pdext.LockReport) (*pdpb.GetGCSafePointResponse, error)
+}
+
+// Run does both jobs until ctx ends.
+func Run(ctx context.Context, config Config) {
+	cleared := &clearedPoint{moved: make(chan struct{}, 1)}
+	var jobs sync.WaitGroup
+	jobs.Go(func() { (&lockSearch{Config: config, cleared: cleared}).run(ctx) })
+	jobs.Go(func() { (&removal{Config: config, cleared: cleared}).run(ctx) })
+	jobs.Wait()
+}
+
+// clearedPoint is the safe point at which versions may be removed. It is all that the jobs share.
+type clearedPoint struct {
+	atomic.Uint64
+	moved chan struct{}
+}
+
+func (c *clearedPoint) set(safePoint uint64) {
+	former := c.Swap(safePoint)
+	if former < safePoint && len(c.moved) == 0 {
+		c.moved <- struct{}{}
+	}
+}
+
+// pace makes one job rest in proportion to its work.
+type pace struct {
+	now          func() time.Duration
+	workingSince time.Duration
+}
+
+func (c *Config) beginWork() *pace { return &pace{c.Now, c.Now()} }
+
+func (p *pace) rest(ctx context.Context) {
+	worked := min(p.now()-p.workingSince, maxRest/restFactor)
+	machine.Sleep(ctx, max(worked*restFactor, minRest))
+	p.workingSince = p.now()
+}

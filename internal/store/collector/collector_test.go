@@ -1,0 +1,187 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+const (
+	safePoint = 100
+	// elsewhere is a key of a range on another node.
+	elsewhere = "~"
+)
+
+var errDown = errors.New("the range has no majority")
+
+// oneRange is a node that leads one range.
+type oneRange struct {
+	kvapi.Ranges
+	t  *testing.T
+	db *pebble.DB
+	// outcome is what the other node says of any transaction. It is nil while that node is down.
+	outcome    *mvcc.Outcome
+	isReadOnly bool
+
+	mu        sync.Mutex
+	state     mvcc.Range
+	proposals int
+}
+
+func newOneRange(t *testing.T) (*oneRange, Config) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	labtest.Must(t, err)
+	t.Cleanup(func() { db.Close() })
+	r := &oneRange{t: t, db: db}
+	now := func() time.Duration { return 0 }
+	return r, Config{
+		Now: now, Ranges: r,
+		Issued: kvapi.NewIssued(now, func(context.Context) (uint64, error) { return 1 << 40, nil }),
+		Read: func(_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
+		) error {
+			return use(db, r.state)
+		},
+	}
+}
+
+func (r *oneRange) SafePoint() uint64                       { return safePoint }
+func (r *oneRange) Expire(context.Context, kvapi.Txn) error { return nil }
+
+func (r *oneRange) Leading(position []byte) (kvapi.Route, bool) {
+	return new(kvrpcpb.Context), string(position) != string(keycodec.Encode([]byte(elsewhere)))
+}
+
+func (r *oneRange) Outcome(context.Context, kvapi.Txn) (mvcc.Outcome, error) {
+	if r.outcome == nil {
+		return mvcc.Outcome{}, errDown
+	}
+	return *r.outcome, nil
+}
+
+func (r *oneRange) Propose(_ context.Context, _ kvapi.Route, command []byte) (mvcc.Result, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.proposals++
+	if r.isReadOnly {
+		return mvcc.Result{}, errDown
+	}
+	batch := r.db.NewIndexedBatch()
+	result, err := mvcc.Apply(batch, &r.state, command)
+	return result, errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+func (r *oneRange) Read(
+	_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) (mvcc.Load, error),
+) error {
+	_, err := use(r.db, r.state)
+	return err
+}
+
+func (r *oneRange) write(request mvcc.Write) {
+	command, err := mvcc.Command(request)
+	labtest.Must(r.t, err)
+	_, err = r.Propose(r.t.Context(), nil, command)
+	labtest.Must(r.t, err)
+}
+
+func (r *oneRange) lock(startTS uint64, prefix string, count int) (keys [][]byte) {
+	request := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte(elsewhere), StartVersion: startTS}
+	for i := range count {
+		keys = append(keys, fmt.Appendf(nil, "%s%04d", prefix, i))
+		request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{Key: keys[i]})
+	}
+	r.write(request)
+	return keys
+}
+
+func TestARangeIsClearOnlyOnceItsOldLocksHaveTheirVerdict(t *testing.T) {
+	r, config := newOneRange(t)
+	r.lock(safePoint, "above", locksPerRead+1)
+	old := r.lock(safePoint-10, "below", 2*locksPerRead+1)
+	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	var s rangeSearch
+	for _, outcome := range []*mvcc.Outcome{nil, {MinCommitTS: safePoint}} {
+		r.outcome = outcome
+		lock := c.searchRange(t.Context(), &s, new(kvrpcpb.Context))
+		if s.clear || string(lock.GetKey()) != "below0000" {
+			t.Fatalf("the search has passed a lock whose primary key says %+v", outcome)
+		}
+	}
+	r.outcome = &mvcc.Outcome{IsDecided: true, CommitTS: safePoint - 5}
+	if lock := c.searchRange(t.Context(), &s, new(kvrpcpb.Context)); !s.clear || lock != nil {
+		t.Fatalf("the search has stopped at %v", lock)
+	}
+	read := &kvrpcpb.BatchGetRequest{Keys: old, Version: safePoint}
+	result, err := mvcc.Read(r.db, r.state, read, 1<<20)
+	labtest.Must(t, err)
+	pairs := result.Reply.(*kvrpcpb.BatchGetResponse).Pairs
+	for i := range old {
+		if i >= len(pairs) || pairs[i].CommitTs != safePoint-5 {
+			t.Fatalf("%s has not been committed", old[i])
+		}
+	}
+}
+
+func TestALiveTransactionIsRolledBackOnlyBelowTheSafePoint(t *testing.T) {
+	r, config := newOneRange(t)
+	for key, startTS := range map[string]uint64{"below": safePoint - 1, "at": safePoint} {
+		r.write(&kvrpcpb.PrewriteRequest{
+			Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, PrimaryLock: []byte(key),
+			StartVersion: startTS, LockTtl: 1 << 40,
+		})
+	}
+	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	c.searchRange(t.Context(), new(rangeSearch), new(kvrpcpb.Context))
+	locks, err := mvcc.FindLocks(r.db, r.state, nil, safePoint+1, 10)
+	if len(locks) != 1 || string(locks[0].Key) != "at" {
+		t.Errorf("the search has left the locks %v: %v", locks, err)
+	}
+}
+
+func TestAFailedRemovalIsRepeatedAndARangeWithoutGarbageIsNotWoken(t *testing.T) {
+	r, config := newOneRange(t)
+	for _, startTS := range []uint64{10, 20} {
+		r.write(&kvrpcpb.CommitRequest{
+			Keys: r.lock(startTS, "k", 3), StartVersion: startTS, CommitVersion: startTS + 1,
+		})
+	}
+	c := &removal{Config: config, cleared: new(clearedPoint)}
+	c.known = inherit(nil, []Replica{{Route: new(kvrpcpb.Context)}})
+	r.isReadOnly = true
+	c.pass(t.Context(), 30)
+	r.isReadOnly = false
+	c.pass(t.Context(), 40)
+	if r.state.Horizon != 40 {
+		t.Error("the garbage that a failure had left was never removed")
+	}
+	r.proposals = 0
+	c.pass(t.Context(), 50)
+	if r.proposals > 0 {
+		t.Error("a range without garbage was woken")
+	}
+}
+
+func TestProgressOutlastsASplitButNotAMerge(t *testing.T) {
+	span := func(start, end string) Replica { return Replica{nil, []byte(start), []byte(end)} }
+	known := []progress{{span("b", "f"), 7}, {span("f", "h"), 5}, {span("p", ""), 9}}
+	for _, want := range []progress{
+		{span("b", "d"), 7}, {span("d", "f"), 7}, {span("q", ""), 9},
+		{span("", "b"), 0}, {span("b", "h"), 0}, {span("h", "p"), 0}, {span("f", ""), 0},
+	} {
+		if got := inherit(known, []Replica{want.Replica})[0]; got.collectedAt != want.collectedAt {
+			t.Errorf("%q to %q counts as collected at %d", got.Start, got.End, got.collectedAt)
+		}
+	}
+}
