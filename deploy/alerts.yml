@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: "Storage node {{ $labels.node }} is {{ $value | humanizePercentage }} full."
           runbook: docs/runbooks.md#meridiandiskfilling
+      - alert: MeridianGCStuck
+        expr: max(meridian_gc_overdue_seconds) > 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Garbage collection is {{ $value | humanizeDuration }} overdue."
+          runbook: docs/runbooks.md#meridiangcstuck
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 0s

@@ -170,3 +170,16 @@ tests:
       - {series: 'meridian_zone_needed{zone="west"}', values: 1x40}
     alert_rule_test:
       - {alertname: MeridianZoneNeeded, eval_time: 35m}
+  - name: garbage collection is stuck only once it is over an hour overdue
+    interval: 1m
+    input_series:
+      - {series: meridian_gc_overdue_seconds, values: 0+60x90}
+    alert_rule_test:
+      - {alertname: MeridianGCStuck, eval_time: 70m}
+      - alertname: MeridianGCStuck
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Garbage collection is 1h 20m 0s overdue.
+              runbook: docs/runbooks.md#meridiangcstuck

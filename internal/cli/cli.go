@@ -31,6 +31,7 @@ type Commands struct {
 	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause."`
 	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Set how many replicas keys get, and where."`
 	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
+	GC          gcCmd          `cmd:"" group:"Operate" help:"Show and set how long old versions are kept."`
 	Upgrade     upgradeCmd     `cmd:"" group:"Operate" help:"Finalize an upgrade, once every server runs the new version."`
 	Raw         rawCmd         `cmd:"" group:"Operate" help:"Convert the raw keys of release 0.1.1 to transactional keys, and drop them."`
 	Backup      backupCmd      `cmd:"" group:"Survive a disaster" help:"Save the coordinator's state to a file."`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -32,11 +33,11 @@ import (
 //
 // What the search learns of a span stays true, whichever range or node holds those keys later. So
 // splits, merges and copies do no harm, and a range that is down, or has no route, only makes the
-// search wait. Nothing is stored. A new leader has cleared nothing, and asks the nodes again.
+// search wait. A search is not stored, so a new leader asks the nodes again.
 
 const (
-	// searchInterval is the least time between the starts of two searches, each of which reads all
-	// data once.
+	// searchInterval is the least time between the starts of two searches, each of which costs
+	// every range a quorum check.
 	searchInterval = 10 * time.Second
 	// lockPatience is how long one lock may hold up a search before operators are told. A live
 	// transaction normally ends far sooner.
@@ -47,6 +48,9 @@ const (
 
 // clearance is the state of the search for locks. Its lock is taken before the map lock.
 type clearance struct {
+	// resolves is as in pdext.Clearance.
+	resolves atomic.Bool
+
 	mu sync.Mutex
 	// cleared is the last safe point for which a search has ended. search is nil between searches.
 	cleared uint64
@@ -83,6 +87,7 @@ func (l *Leader) ReportLocks(
 	}
 	answer := l.clearance.note(report, spans, points.Collected, l.now())
 	answer.Unmatched = unmatched
+	answer.Resolves = l.clearance.resolves.Load()
 	return answer, l.Confirm(ctx)
 }
 
@@ -142,6 +147,12 @@ func (c *clearance) note(
 		answer.Searching = c.search.safePoint
 	}
 	return answer
+}
+
+func (c *clearance) lastCleared() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cleared
 }
 
 func (s *lockSearch) note(report pdext.LockReport, spans []span, now time.Duration) {

@@ -25,6 +25,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
@@ -50,6 +51,8 @@ type group struct {
 	skipped atomic.Int64
 	// oracleTime is the group's clock and the ceiling. Until a test sets it, it holds nothing up.
 	oracleTime atomic.Pointer[[2]time.Duration]
+	// oldestHold is the timestamp that gateways hold, or 0.
+	oldestHold atomic.Uint64
 	// recoveries is added to the generation, which is 1 at first.
 	recoveries atomic.Uint64
 	// unfinalized holds the format level one below the newest, until RaiseFormatLevel.
@@ -94,6 +97,11 @@ type term struct {
 // newGroup returns a group led by its first member, with nodes 1 to 6 in three racks.
 func newGroup(t *testing.T) *group {
 	g := newEmptyGroup(t)
+	g.bootstrap()
+	return g
+}
+
+func (g *group) bootstrap() {
 	pd := g.members[0].pd
 	first := report(100, "", "", 1, 1).Region
 	first.Peers = first.Peers[:1]
@@ -108,7 +116,6 @@ func newGroup(t *testing.T) *group {
 			Store:  store(id + 1),
 		}))
 	}
-	return g
 }
 
 // stallFreeClock leaves out the times when this process does not run. Tests skip to within a second
@@ -328,6 +335,10 @@ func (t *term) RaiseFormatLevel(context.Context) error {
 func (g *group) Timestamp(context.Context) (timestamp.Timestamp, error) {
 	clockMillis, _ := g.OracleTime()
 	return timestamp.At(clockMillis) + 1, nil
+}
+
+func (g *group) OldestHold(time.Duration) gc.Hold {
+	return gc.Hold{Timestamp: timestamp.Timestamp(g.oldestHold.Load())}
 }
 
 func (g *group) Busy() bool { return false }

@@ -2,10 +2,12 @@ package placement
 
 import (
 	"context"
+	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 )
 
@@ -26,6 +28,8 @@ type Member interface {
 	OracleTime() (clockMillis, ceilingMillis int64)
 	// Timestamp takes one from the oracle.
 	Timestamp(context.Context) (timestamp.Timestamp, error)
+	// OldestHold is the oldest running transaction that gateways have reported within some time.
+	OldestHold(within time.Duration) gc.Hold
 	// Busy says whether timestamp requests are using much of the members' CPU, so that background
 	// work should slow down.
 	Busy() bool
@@ -80,6 +84,8 @@ func (m running) Timestamp(ctx context.Context) (timestamp.Timestamp, error) {
 	now, _, err := m.Frontend().Take(ctx, 1)
 	return now, err
 }
+
+func (m running) OldestHold(within time.Duration) gc.Hold { return m.Frontend().OldestHold(within) }
 
 func (m running) Busy() bool { return m.Frontend().Busy() }
 

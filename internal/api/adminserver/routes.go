@@ -99,6 +99,12 @@ func (s *Server) routes() []router.Route {
 		route("POST /api/pause", admins, withPlacement(changing(pause, pauseOf))),
 		route("POST /api/resume", admins, withPlacement(changing(resume, pauseOf))),
 
+		// Garbage collection.
+		route("GET /api/gc", readers, withPlacement(describeGC)),
+		route("POST /api/gc", admins, withPlacement(changeGC)),
+		route("POST /api/gc/hold", admins, withPlacement(holdGC)),
+		route("POST /api/gc/release", admins, withPlacement(releaseGC)),
+
 		// Certificates.
 		route("GET /api/revoked", readers, atLeader(s.revoked)),
 		route("GET "+admin.EndorsersPath, admins, atLeader(s.endorsers)),

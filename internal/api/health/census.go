@@ -62,6 +62,8 @@ type Census struct {
 	Banned []Ban `json:"banned,omitempty"`
 	// GCHeld says why old versions have not been collected for a while, or is empty.
 	GCHeld string `json:"gc_held,omitempty"`
+	// GCOverdue is how long ago the lifetime ended for the oldest versions that are still kept.
+	GCOverdue time.Duration `json:"gc_overdue_ns,omitempty"`
 	// RefusedGateway names a caller that seems to use client-go, which is not admitted.
 	RefusedGateway string `json:"refused_gateway,omitempty"`
 	// ExpiringNodes and ExpiringRelays are those whose certificates need to be renewed.
@@ -145,7 +147,8 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
 	c.Banned = bansOf(records)
-	c.GCHeld = describeGCHold(leader.GCHold())
+	c.GCHeld = DescribeGCHold(leader.GCHold())
+	c.GCOverdue = leader.GCOverdue()
 	c.RefusedGateway = leader.RefusedGateway()
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()

@@ -8,7 +8,8 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 )
 
-func describeGCHold(hold *placement.GCHold) string {
+// DescribeGCHold says what holds up the search for locks, or returns "" for nil.
+func DescribeGCHold(hold *placement.GCHold) string {
 	if hold == nil {
 		return ""
 	}

@@ -1,0 +1,67 @@
+package gc_test
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
+	type tests struct{ pkg, run string }
+	follows := tests{"./internal/placement", "TestTheSafePointFollowsTheLifetime"}
+	failover := tests{"./internal/placement", "TestANewLeaderWaitsForHolds"}
+	upgraded := tests{"./internal/placement", "TestAnUpgradedClusterKeepsOldVersions"}
+	collector := tests{"./internal/store/collector", "Test"}
+	blocks := tests{"./internal/store/mvcc", "TestRowsAtRest"}
+	frontend := tests{"./internal/tso/frontend", "TestMembersDoNotKeepEachOthersHolds"}
+	const (
+		schedule = "internal/gc/schedule.go"
+		leader   = "internal/placement/autogc.go"
+		locks    = "internal/store/collector/locks.go"
+		versions = "internal/store/collector/versions.go"
+	)
+	for name, m := range map[string]struct {
+		tests
+		file, old, new, says string
+	}{
+		"gateways hold nothing": {follows, schedule,
+			"oldest.Timestamp != 0", "false", "not at the gateway's hold"},
+		"gateways hold for ever": {follows, schedule,
+			"max(oldest.Timestamp, limit)", "max(oldest.Timestamp, 0*limit)", "beyond the limit"},
+		"backups hold nothing": {follows, leader,
+			"points.raise(uint64(allowed))",
+			"points.Collected = max(points.Collected, uint64(allowed))", "the backup's hold"},
+		"timestamps measure the lifetime": {follows, schedule,
+			"s.Due(now.Uptime)", "timestamp.At(now.Timestamp.Millis() - s.Lifetime.Milliseconds())",
+			"a leap"},
+		"a new leader does not wait": {failover, leader,
+			"isDue && !l.awaitsHolds(record.Policy)", "isDue", "has passed a hold"},
+		"a search outlasts a recovery": {failover, leader,
+			"record.ClearedIn == l.fence.Generation", "true", "believes an earlier search"},
+		"an upgraded cluster has a lifetime": {upgraded, leader,
+			"record.MaxHold = gc.DefaultPolicy.MaxHold", "record.Policy = gc.DefaultPolicy",
+			"collects unasked"},
+		"members echo holds": {frontend, "internal/tso/frontend/holds.go",
+			"h.relayed.Note(", "h.direct.Note(", "has not lapsed"},
+		"an attempt to resolve clears a range": {collector, locks,
+			"lock.LockVersion < safePoint", "lock.LockVersion < 0*safePoint", "has passed a lock"},
+		"young locks hide old ones": {collector, locks,
+			"len(locks) < locksPerRead", "true", "has passed a lock"},
+		"an undecided lock is rolled back": {collector, "internal/store/kvapi/settle.go",
+			"err != nil || !outcome.IsDecided", "err != nil", "has passed a lock"},
+		"heartbeats hold for ever": {collector, "internal/store/kvapi/abandoned.go",
+			"txn.StartTS < ranges.SafePoint()", "false", "has left the locks"},
+		"a failed removal counts": {collector, versions,
+			"c.collect(ctx, p, safePoint); err != nil", "c.collect(ctx, p, safePoint); false",
+			"never removed"},
+		"a merge inherits progress": {collector, versions,
+			" && endsBy(r.End, known[j].End)", "", "counts as collected"},
+		"every block is read": {blocks, "internal/store/mvcc/garbage.go",
+			"blocksWrittenIn(s.Since,", "blocksWrittenIn(0,", "reads too much"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mutant.Mutant{File: m.file, Old: m.old, New: m.new, Says: m.says}.
+				CaughtBy(t, m.pkg, m.run)
+		})
+	}
+}

@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/gc"
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+// This file moves the safe point as package gc directs. That package's comment has the argument.
+
+const (
+	gcKey = recordPrefix + "gc"
+	// autoGCLevel is the format level from which every member takes the gateways' holds, and every
+	// storage node resolves locks.
+	autoGCLevel = 2
+)
+
+// gcRecord is kept apart from safePoints, which release 0.1.1 would rewrite without these fields.
+type gcRecord struct {
+	gc.Schedule
+	// HasRun says that a lifetime has ended. The storage nodes then resolve old locks themselves.
+	HasRun bool `json:"has_run,omitempty"`
+	// Cleared spares a new leader the search that its predecessor has ended. It counts only in the
+	// generation ClearedIn, since the storage nodes may have been restored too.
+	Cleared   uint64 `json:"cleared,omitempty"`
+	ClearedIn uint64 `json:"cleared_in,omitempty"`
+}
+
+// gcRecord reads the log's record. Without one, garbage collection is off.
+func (l *Leader) gcRecord() (record gcRecord, _ error) {
+	record.MaxHold = gc.DefaultPolicy.MaxHold
+	err := decodeRecord(l.record(gcKey), gcKey, &record)
+	return record, err
+}
+
+func (l *Leader) loadGC() error {
+	record, err := l.gcRecord()
+	l.clearance.resolves.Store(record.HasRun)
+	if record.ClearedIn == l.fence.Generation {
+		l.clearance.cleared = record.Cleared
+	}
+	return err
+}
+
+// addDefaultGC adds to the records that give a cluster its first range. Such a cluster has no old
+// versions that anyone could rely on, as an upgraded one may.
+func (l *Leader) addDefaultGC(records map[string]any) {
+	if l.FormatLevel() >= autoGCLevel && l.member.Record(gcKey) == nil {
+		records[gcKey] = gcRecord{Schedule: gc.Schedule{Policy: gc.DefaultPolicy}}
+	}
+}
+
+// ChangeGCPolicy commits an edit of the lifetime, or of the limit on gateways' holds.
+func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) error {
+	return l.decide(ctx, func() error {
+		if l.FormatLevel() < autoGCLevel {
+			return fmt.Errorf("%w: garbage collection runs by itself only from format level %d: "+
+				"run `meridian upgrade finalize` first", ErrRefused, autoGCLevel)
+		}
+		record, err := l.gcRecord()
+		if err != nil {
+			return err
+		}
+		edit(&record.Policy)
+		if err := record.Check(); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		return l.commit(map[string]any{gcKey: record})
+	})
+}
+
+func (l *Leader) gcLoop() {
+	var advancedAt time.Duration // It is 0 until this leader has advanced the schedule.
+	for machine.Sleep(l.ctx, gc.TickEvery) {
+		record, err := l.gcRecord()
+		isDue := advancedAt == 0 || l.uptime.now()-advancedAt >= record.Interval()
+		switch cleared := l.clearance.lastCleared(); {
+		case err != nil || !record.IsOn():
+			// Nothing is logged while garbage collection is off.
+		case isDue && !l.awaitsHolds(record.Policy):
+			err = l.advanceSafePoint()
+			if err == nil {
+				advancedAt = l.uptime.now()
+			}
+		case cleared > record.Cleared:
+			err = l.logCleared(cleared)
+		}
+		if err != nil {
+			slog.Debug("the GC safe point was not moved", "why", err)
+		}
+	}
+}
+
+// awaitsHolds says that this leader is too new to have heard from every gateway.
+func (l *Leader) awaitsHolds(policy gc.Policy) bool {
+	return l.uptime.now()-l.beganAt < policy.Lapse()
+}
+
+func (l *Leader) advanceSafePoint() error {
+	now, err := l.member.Timestamp(l.ctx)
+	if err != nil {
+		return err
+	}
+	return l.change(l.ctx, func() error {
+		record, err := l.gcRecord()
+		points, pointsErr := l.safePoints()
+		if err != nil || pointsErr != nil {
+			return cmp.Or(err, pointsErr)
+		}
+		sample := gc.Sample{Timestamp: now, Uptime: l.uptime.now()}
+		allowed := record.Advance(sample, l.member.OldestHold(record.Lapse()))
+		record.NoteCleared(timestamp.Timestamp(l.clearance.lastCleared()))
+		record.HasRun = record.HasRun || allowed != 0
+		points.raise(uint64(allowed))
+		err = l.commit(
+			map[string]any{gcKey: record, safePointsKey: points, uptimeKey: sample.Uptime})
+		if err == nil {
+			l.clearance.resolves.Store(record.HasRun)
+		}
+		return err
+	})
+}
+
+func (l *Leader) logCleared(cleared uint64) error {
+	return l.change(l.ctx, func() error {
+		record, err := l.gcRecord()
+		if err != nil {
+			return err
+		}
+		record.Cleared = cleared
+		record.ClearedIn = l.fence.Generation
+		record.NoteCleared(timestamp.Timestamp(cleared))
+		return l.commit(map[string]any{gcKey: record})
+	})
+}
+
+// GCState says how far garbage collection has come, and what is in its way.
+type GCState struct {
+	gc.Policy
+	// Due is where the lifetime alone would put SafePoint. Storage nodes collect at Cleared.
+	Due, SafePoint, Cleared timestamp.Timestamp
+	// Overdue is as in gc.Schedule.
+	Overdue time.Duration
+	// AwaitsHolds says that this leader is new, and still listens for the gateways' holds.
+	AwaitsHolds bool
+	Gateway     gc.Hold
+	// Services has the oldest hold first.
+	Services []ServiceSafePoint
+}
+
+// GC returns the state of garbage collection.
+func (l *Leader) GC(ctx context.Context) (GCState, error) {
+	record, err := l.gcRecord()
+	cleared := l.clearance.lastCleared()
+	points, pointsErr := l.safePoints()
+	byAge := func(a, b ServiceSafePoint) int {
+		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Service, b.Service))
+	}
+	state := GCState{
+		Policy:      record.Policy,
+		Due:         record.Due(l.uptime.now()),
+		SafePoint:   timestamp.Timestamp(points.Collected),
+		Cleared:     timestamp.Timestamp(cleared),
+		Overdue:     record.Overdue(l.uptime.now()),
+		AwaitsHolds: l.awaitsHolds(record.Policy),
+		Gateway:     l.member.OldestHold(record.Lapse()),
+		Services:    slices.SortedFunc(maps.Values(points.Services), byAge),
+	}
+	return state, l.Confirmed(ctx, cmp.Or(err, pointsErr))
+}
+
+// GCOverdue is GCState.Overdue, without a quorum check.
+func (l *Leader) GCOverdue() time.Duration {
+	record, _ := l.gcRecord() // It was readable when the term began.
+	return record.Overdue(l.uptime.now())
+}
