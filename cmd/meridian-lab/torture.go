@@ -31,6 +31,8 @@ type tortureCmd struct {
 	// Turn it on, with a long duration, to be sure of every fault. See journal/runs/torture.md.
 	Once bool `help:"End when each fault has been drawn once, if that is sooner."`
 	XDP  bool `name:"xdp" help:"Run members and relays with --xdp, on veth devices. It needs root."`
+
+	GCLifetime time.Duration `name:"gc-lifetime" placeholder:"DURATION" help:"Have the cluster collect garbage with this lifetime, in place of a client, and audit old snapshots too."`
 	cli.JSONFlag
 }
 
@@ -78,6 +80,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 	config.Topology = topology
 	config.Once = c.Once
 	config.XDP = c.XDP
+	config.GCLifetime = c.GCLifetime
 	config.Longest = torture.DefaultLongest(c.Duration)
 	if c.Longest != nil {
 		config.Longest = *c.Longest

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 // Set changes one of the cluster's settings, as `meridian settings set` does.
@@ -14,8 +15,13 @@ func (c *Cluster) Set(ctx context.Context, name, value string) error {
 	return c.post(ctx, "/api/settings", map[string]string{name: value})
 }
 
+// SetGCLifetime does what `meridian gc set --lifetime` does.
+func (c *Cluster) SetGCLifetime(ctx context.Context, lifetime time.Duration) error {
+	return c.post(ctx, "/api/gc", map[string]time.Duration{"lifetime_ns": lifetime})
+}
+
 // post repeats an operator's request until the leader has accepted it.
-func (c *Cluster) post(ctx context.Context, path string, fields map[string]string) error {
+func (c *Cluster) post(ctx context.Context, path string, fields any) error {
 	body, _ := json.Marshal(fields)
 	return Await(ctx, func() error {
 		leader, err := c.Leader(ctx)

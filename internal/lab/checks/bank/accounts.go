@@ -2,7 +2,9 @@ package bank
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 const (
@@ -90,7 +93,30 @@ func (b *bank) audit(ctx context.Context) (map[string]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	ts := reading.StartTS()
+	defer reading.Rollback()
+	return b.auditAt(ctx, reading.StartTS())
+}
+
+// auditThePast reads old snapshots, which nothing holds, until ctx ends.
+func (b *bank) auditThePast(ctx context.Context) {
+	var opened timestamp.Timestamp
+	for machine.Sleep(ctx, b.AuditEvery) {
+		now, err := b.auditor.Timestamp(ctx)
+		if err != nil {
+			continue
+		}
+		opened = cmp.Or(opened, now)
+		past := timestamp.At(now.Millis() - rand.N(b.LookBack).Milliseconds())
+		_, err = b.auditAt(ctx, max(past, opened))
+		if err == nil {
+			b.locked(func() { b.found.OldSnapshots++ })
+		} else if errors.Is(err, txn.ErrTooOld) {
+			b.locked(func() { b.found.CollectedSnapshots++ })
+		}
+	}
+}
+
+func (b *bank) auditAt(ctx context.Context, ts timestamp.Timestamp) (map[string]int64, error) {
 	branches := make([]map[string]int64, len(b.branches))
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(concurrentScans)

@@ -50,7 +50,9 @@ type Config struct {
 	// Retain, if set, makes the bank collect garbage at this interval. Each time it moves the whole
 	// cluster's GC safe point to Retain ago, which visits every range.
 	Retain time.Duration
-	Seed   uint64
+	// LookBack, if set, adds audits of snapshots that are up to so old.
+	LookBack time.Duration
+	Seed     uint64
 	// Progress, if set, is called with each second as it ends.
 	Progress func(Second)
 	// Commit, if set, is called with each transfer's wait, from many goroutines.
@@ -136,6 +138,9 @@ func (b *bank) runTransfers(ctx context.Context) []*teller {
 			b.audit(running) // A snapshot that cannot be read proves nothing either way.
 		}
 	})
+	if b.LookBack > 0 {
+		tasks.Go(func() { b.auditThePast(running) })
+	}
 	tasks.Go(func() {
 		for b.Retain > 0 && machine.Sleep(running, b.Retain) {
 			b.collectGarbage(running) // The next one makes up for a failure.

@@ -20,6 +20,9 @@ type Report struct {
 	PerSecond  float64 `json:"commits_per_s"`
 	Snapshots  int64   `json:"snapshots"`
 	Violations int     `json:"violations"`
+	// Of the audits for Config.LookBack, OldSnapshots were read and CollectedSnapshots refused.
+	OldSnapshots       int64 `json:"old_snapshots,omitempty"`
+	CollectedSnapshots int64 `json:"collected_snapshots,omitempty"`
 	// Problems describes the first few violations.
 	Problems  []string `json:"problems,omitempty"`
 	LastError string   `json:"last_error,omitempty"`

@@ -97,6 +97,7 @@ func (t *teller) attempt(ctx context.Context, next transfer) error {
 	if err != nil {
 		return err
 	}
+	defer in.Rollback()
 	keys := [][]byte{t.journal}
 	if next.amount != 0 {
 		keys = append(keys, t.accounts[next.from], t.accounts[next.to])

@@ -53,6 +53,7 @@ import (
 	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/lab/checks/history"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/nameserver"
@@ -79,10 +80,15 @@ type Config struct {
 	Seed     uint64
 	Faults   []string  // the only faults to draw, by name; by default, all
 	Progress io.Writer // gets a line for each fault
+	// GCLifetime, if it is set, has the cluster collect garbage. Otherwise the bank does.
+	GCLifetime time.Duration
 }
 
 // Check says what is wrong with the configuration, in terms of the flags of `meridian-lab torture`.
 func (c Config) Check() error {
+	if err := (gc.Policy{Lifetime: c.GCLifetime}).Check(); err != nil {
+		return err
+	}
 	for _, name := range c.Faults {
 		if !slices.Contains(FaultNames(), name) && c.parseSicknesses(name) == nil {
 			return fmt.Errorf("there is no fault %q: choose from %s",

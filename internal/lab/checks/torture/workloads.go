@@ -84,7 +84,7 @@ func (s *storage) applySettings(ctx context.Context) error {
 func (s *storage) remaining() time.Duration { return max(s.Duration-s.history.Now(), time.Second) }
 
 func (s *storage) runBank(ctx context.Context, until <-chan struct{}, underWay func()) error {
-	report, err := bank.Run(ctx, bank.Config{
+	config := bank.Config{
 		Addrs:    s.cluster.Addrs(),
 		Certs:    s.cluster.Certs(trust.Gateway),
 		Until:    until,
@@ -95,8 +95,18 @@ func (s *storage) runBank(ctx context.Context, until <-chan struct{}, underWay f
 		Rate:     200,
 		Retain:   30 * time.Second,
 		Progress: func(bank.Second) { underWay() },
-	})
+	}
+	if s.GCLifetime != 0 {
+		if err := s.leaveGCToTheCluster(ctx, &config); err != nil {
+			return err
+		}
+	}
+	report, err := bank.Run(ctx, config)
 	s.countOperations("bank", int(report.Commits))
+	if s.GCLifetime != 0 {
+		s.countOperations("old snapshots read", int(report.OldSnapshots))
+		s.countOperations("old snapshots refused", int(report.CollectedSnapshots))
+	}
 	for _, problem := range report.Problems {
 		s.history.Violate("bank", "%s", problem)
 	}
