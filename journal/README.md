@@ -135,6 +135,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [run-queues](run-queues.md) | Why the target's load collapsed in spite of the work gate, and what ended that. |
 | [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
 | [route-feed](route-feed.md) | How gateways get all routes in advance, from servers that need not be believed. |
+| [garbage-collection](garbage-collection.md) | How old versions are collected with no outside program, and how gateways hold their snapshots. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |
 | [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |

@@ -143,7 +143,7 @@ func TestRowsAtRestAreNotReadAgain(t *testing.T) {
 	first, rests := blocksFor(0)
 	later, _ := blocksFor(10)
 	t.Logf("the first pass read %d blocks with %d rests, and the next %d", first, rests, later)
-	if later > first/20 || rests < rows/entriesPerRest {
+	if first > rows/20 || later > first/20 || rests < rows/entriesPerRest {
 		t.Error("the search reads too much, or rests too little")
 	}
 }
