@@ -44,8 +44,34 @@ These runs were on three cores of a busy machine, with a steady p99 of 2.5 to 6.
 
 That is still 7 to 9 times the steady p99. On a simulated link of 100 Mbit/s, one answer of 128 KiB is late by itself, and pages get only a fifth of the link.
 
+## On 32 cores
+
+These are single runs of `meridian-lab bench all` at dabb528e, under TLS, with three members on 10 cores and 640,000 ranges on 500 nodes. The host was starved: its
+processors waited for 1 to 5 s in each second. No answer was wrong, and there was no election. A route took 37 bytes. **No target for time was shown to be met.**
+
+| gateways | timestamps a second | event | result | steady p99, ms | p99 in the event, ms |
+|---|---|---|---|---|---|
+| 2,500 | 500,000 | feed-one | 5.7 s for the first gateway, 9.0 s for the next | 45 | 32 |
+| 2,500 | 1,500,000 | feed-one | 5.2 s for the first gateway, 0.48 s for the next | 29 | 20 |
+| 2,500 | 500,000 | feed-one | the run's time limit ended it | 10 | 13 |
+| 2,500 | 500,000 | feed-fleet, 2,500 callers | unfinished at the run's time limit, after about 90 s | 45 | 35 |
+| 2,500 | 1,500,000 | feed-fleet, 200 callers | unfinished at the run's time limit, after about 20 s | 29 | 13 |
+| 2,500 | 500,000 | cold-routers, by lookups alone | 10,100 routes a second | 45 | 54 |
+| 10,000 | 500,000 | feed-changes | p50 0.57 s, p99 1.17 s, worst 1.47 s | 291 | 203 |
+| 10,000 | 2,000,000 | feed-changes | unfinished after 19 s | 234 | 96 |
+| 10,000 | 500,000 | feed-dead-zone | 4.4 KB a second to a gateway; the leader itself lacked some new leaders after 30 s | 291 | 204 |
+
+A run with 4 million ranges did not finish its set-up in the 45 s that it was given. The runs with 10,000 gateways had no control without the feed, so it is not known
+whether the feed caused their steady p99. Beside a light load on three cores, one gateway took 2.3 s while the servers first cut and copied the pages, and the next 0.35 s.
+In one process, cutting 100,000 routes takes 36 ms, and loading them 8 ms.
+
+One cause of the slowness was then reproduced on a simulated link: the limit on pages took a busy server's jitter for a queue, and stayed near its least. It now needs two
+late probes in a row. That took the simulated rate from 2 to over 100 MB/s, and was not measured on 32 cores.
+It costs something on the link of 400 Mbit/s: in two runs, timestamps had a p50 of 1.2 ms, and a p99 of 70 and 107 ms.
+
 ## What is still open
 
+- The work gate's least budget, a quarter of a core, may be the next limit. Its estimates for the feed, 20 µs an answer and 2 ns a byte, are guesses.
 - The feed lags by up to 0.7 s, so it is no evidence for [a route check](bugs/former-replica.md).
 - A gateway that wants one span is still sent the patches of all keys.
 - A zone's moved leaders take about 2 minutes to arrive with 640,000 ranges, and 11 with 4 million, by calculation. Other changes of leader queue behind them. Changes of epoch do not.

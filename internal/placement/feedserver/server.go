@@ -39,7 +39,7 @@ const (
 	// maxUnthrottledBytes lets the answer to a poll pass the throttle with up to 200 changes.
 	maxUnthrottledBytes = 16 << 10
 
-	// These estimate the processor time of an answer under TLS (journal/route-feed.md).
+	// These are guesses at the processor time of an answer under TLS (journal/route-feed.md).
 	answerCost = 20 * time.Microsecond
 	byteCost   = 2 * time.Nanosecond
 )

@@ -21,8 +21,10 @@ const (
 	leastRate = 2e6
 	firstRate = 16e6
 	mostRate  = 400e6
-	// A late probe multiplies the rate by slowDown. Each timely one in a row raises it by a larger
-	// share than the last. The rate is steady when about one probe in eight is late.
+	// A queue delays every probe, but a busy server's jitter only some. So it takes lateRun late
+	// probes in a row, and then each multiplies the rate by slowDown. Each timely one afterwards
+	// raises it by a larger share than the last.
+	lateRun    = 2
 	slowDown   = 0.8
 	growthStep = 0.01
 	maxGrowth  = 0.2
@@ -69,6 +71,7 @@ func (t *throttle) run(ctx context.Context, probe func(context.Context)) {
 	growth := maxGrowth
 	usualDelay := timeOf(ctx, probe, maxUsualDelay)
 	var usedAt time.Time
+	lateProbes := 0
 	for ctx.Err() == nil {
 		t.queue.SetCores(rate * byteTime.Seconds())
 		if time.Since(usedAt) > drainTime {
@@ -77,12 +80,16 @@ func (t *throttle) run(ctx context.Context, probe func(context.Context)) {
 		machine.Sleep(ctx, probeEvery)
 		limit := 2*usualDelay + delaySlack
 		delay := timeOf(ctx, probe, limit)
+		lateProbes++
+		if delay < limit {
+			lateProbes = 0
+		}
 		wasUsed := t.wasUsed.Swap(false)
 		if wasUsed {
 			usedAt = time.Now()
 		}
 		isIdle := time.Since(usedAt) > drainTime
-		if isIdle || rate == leastRate || delay < usualDelay/2 {
+		if isIdle || rate == leastRate || delay < usualDelay/16 {
 			// Either pages cannot be the cause of this delay, or the estimate is far too high.
 			usualDelay = min(usualDelay+(delay-usualDelay)/16, maxUsualDelay)
 		}
@@ -90,10 +97,10 @@ func (t *throttle) run(ctx context.Context, probe func(context.Context)) {
 		case isIdle:
 			rate = firstRate
 			growth = maxGrowth
-		case delay >= limit:
+		case lateProbes >= lateRun:
 			rate = max(rate*slowDown, leastRate)
 			growth = 0
-		case wasUsed:
+		case wasUsed && lateProbes == 0:
 			growth = min(growth+growthStep, maxGrowth)
 			rate = min(rate*(1+growth), mostRate)
 		}

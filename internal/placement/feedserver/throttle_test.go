@@ -18,6 +18,9 @@ const answerBytes = 128 << 10
 type link struct {
 	bytesPerS float64
 	roundTrip time.Duration
+	// hiccup is added to every third probe, whatever is sent.
+	hiccup time.Duration
+	probes int
 
 	mu        sync.Mutex
 	busyUntil time.Time
@@ -42,6 +45,10 @@ func (l *link) state() (queued time.Duration, sentBytes float64) {
 
 func (l *link) probe(ctx context.Context) {
 	queued, _ := l.state()
+	l.probes++
+	if l.probes%3 == 0 {
+		queued += l.hiccup
+	}
 	machine.Sleep(ctx, l.roundTrip+queued)
 }
 
@@ -50,6 +57,7 @@ func TestPagesUseALinkButLeaveItsQueueShort(t *testing.T) {
 		{bytesPerS: 12e6, roundTrip: 2 * time.Millisecond},
 		{bytesPerS: 120e6, roundTrip: 200 * time.Microsecond},
 		{bytesPerS: 300e6, roundTrip: 2 * time.Millisecond},
+		{bytesPerS: 300e6, roundTrip: time.Millisecond, hiccup: 10 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const seconds = 10
@@ -82,5 +90,5 @@ func TestPagesUseALinkButLeaveItsQueueShort(t *testing.T) {
 func TestAThrottleThatIgnoresDelayIsCaught(t *testing.T) {
 	const dir = "internal/placement/feedserver"
 	mutant.Caught(t, "./"+dir, "TestPagesUse", "the queue takes",
-		mutant.Edit{File: dir + "/throttle.go", Old: "delay >= limit", New: "false"})
+		mutant.Edit{File: dir + "/throttle.go", Old: "lateProbes >= lateRun", New: "false"})
 }
