@@ -3,6 +3,8 @@ package main
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerline/meridian/client"
 )
 
 // controls has one function for each judge, which plants a violation in a record that has some
@@ -12,6 +14,22 @@ var controls = map[string]func(r *record){
 	"P1/ids":    func(r *record) { r.plant(r.last(kindID)) },
 	"P1/order":  func(r *record) { r.plantLower(kindTimestamp, kindTimestamp) },
 	"P3/epochs": func(r *record) { r.plantLower(kindRoute, kindRoute) },
+	"P3/forged": func(r *record) {
+		r.plant(op{Kind: kindCached, Route: &client.Route{}})
+		r.plant(op{Kind: kindCached, Route: &client.Route{Replicas: []client.Replica{{}}}})
+	},
+	"P3/cache": func(r *record) {
+		r.plant(op{Kind: kindCached, Key: "control", Value: 1})
+		r.plantLower(kindCached, kindCached)
+	},
+	"P3/pins": func(r *record) {
+		pinned := client.Route{Replicas: []client.Replica{{Node: 1, Addr: "a"}, {Node: 2}}}
+		later := client.Route{Replicas: pinned.Replicas[:1]}
+		later.Epoch.ConfVer++
+		r.plant(op{Kind: kindRoute, Key: "control", Route: &later})
+		r.plant(op{Kind: kindPin, Key: "control", Route: &pinned, Via: "a"})
+	},
+	"live/feed": func(r *record) { r.declare(fed, r.end(), r.end()+feedLag+time.Millisecond) },
 	"P4/commits": func(r *record) {
 		r.plantLower(kindTransfer, kindCounter)
 	},

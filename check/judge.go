@@ -45,6 +45,10 @@ var judges = []judge{
 	{"P1/jump", judgeJumps},
 	{"P2/silence", judgeSilence},
 	{"P3/epochs", judgeEpochs},
+	{"P3/forged", judgeForgeries},
+	{"P3/cache", judgeCache},
+	{"P3/pins", judgePins},
+	{"live/feed", judgeFeed},
 	{"P4/registers", judgeRegisters(kindRead, kindWrite)},
 	{"P4/inserts", judgeInserts},
 	{"P4/bank", judgeBank},
@@ -177,7 +181,8 @@ func judgeSilence(r *record, fail failFunc) {
 			continue
 		}
 		for _, o := range r.Ops {
-			needsMajority := o.Kind == kindTimestamp || o.Kind == kindID || o.Kind == kindRoute
+			needsMajority := o.Kind == kindTimestamp || o.Kind == kindID || o.Kind == kindRoute ||
+				o.Kind == kindEdition
 			applies := w.Fact == noMajority || strings.HasSuffix(o.Via, "@"+w.Via)
 			if needsMajority && applies && o.OK && o.within(w.From, w.To) {
 				fail(o.Got, "answered %v into %q: %+v", o.Sent-w.From, w.Why, o)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,6 +28,7 @@ type lab struct {
 	round        int
 	isOver       bool // It is set by a step after which the others cannot be repeated.
 	paths        int
+	replicas     int           // It is how many the rule asks for, or 0 for the default of three.
 	keepersLeft  time.Duration // It is when most storage nodes went away, or 0.
 
 	machines, members, stores []*machine
@@ -37,6 +39,8 @@ type lab struct {
 	load   context.Context
 	nonces atomic.Uint64
 	direct *directClient
+
+	floodAnswers atomic.Int64
 
 	operatorSkew atomic.Int64 // The wall clock of each command is ahead by this duration.
 }
@@ -116,7 +120,7 @@ func (l *lab) setMembers(members []*machine) {
 	l.members = members
 	var addrs []string
 	for _, m := range members {
-		addrs = append(addrs, m.addr())
+		addrs = append(addrs, m.publicAddr())
 	}
 	l.addrs.Store(addrs)
 }
@@ -128,7 +132,7 @@ func (l *lab) memberAddrs() string { return strings.Join(l.seeds(), ",") }
 func peerList(members []*machine) string {
 	var peers []string
 	for _, m := range members {
-		peers = append(peers, m.name+"="+m.addr())
+		peers = append(peers, m.name+"="+m.publicAddr())
 	}
 	return strings.Join(peers, ",")
 }
@@ -250,8 +254,9 @@ type overview struct {
 	Waits                             []struct{ Command string }
 	Survives                          struct {
 		Members, Stores int
-		Rack            bool
+		Rack, Zone      bool
 	}
+	Zones   []zoneRow
 	Members []struct {
 		Name    string
 		Learner bool
@@ -335,7 +340,7 @@ func (l *lab) rangesLack() string {
 				voters++
 			}
 		}
-		if !r.Fresh || voters != 3 || len(r.Replicas) != 3 {
+		if !r.Fresh || voters != cmp.Or(l.replicas, 3) || len(r.Replicas) != voters {
 			return fmt.Sprintf("the range %+v is not healthy, on %+v", r, nodes)
 		}
 	}
@@ -395,6 +400,9 @@ func (l *lab) found() {
 		members = append(members, l.newMachine(fmt.Sprint("m", i), "member"))
 	}
 	l.setMembers(members)
+	if l.name == byNames {
+		l.useOwnResolver()
+	}
 	for i := range l.storeCount {
 		l.stores = append(l.stores, l.newMachine(fmt.Sprint("s", i), "store"))
 	}

@@ -19,6 +19,7 @@ import (
 type machine struct {
 	lab            *lab
 	name, role, ip string
+	zone           string   // It is empty in most scenarios.
 	holder         string   // The name in its certificate, which a clone shares with its original.
 	binary         string   // The release that the next start uses.
 	disk, memory   string   // The directories that the next start uses.
@@ -60,6 +61,7 @@ func makeNetwork() {
 
 func (l *lab) newMachine(name, role string) *machine {
 	m := &machine{lab: l, name: name, role: role, holder: name, binary: l.binary}
+	m.zone = l.nextZone(role)
 	m.ip = fmt.Sprint(subnet, 10+len(l.machines))
 	m.disk = l.newPath(l.dir, name)
 	m.memory = l.newPath("/run", name)
@@ -84,8 +86,11 @@ func (m *machine) rack() string {
 	return fmt.Sprint(slices.Index(m.lab.stores, m) / 2)
 }
 
-// labels name a zone only in the scenario that puts two storage nodes in each.
+// labels name a zone only in the scenarios that are about zones.
 func (m *machine) labels() string {
+	if m.zone != "" {
+		return fmt.Sprintf("zone=%s,rack=r%s", m.zone, m.rack())
+	}
 	if m.lab.name != threeZones {
 		return "rack=r" + m.rack()
 	}
@@ -113,6 +118,9 @@ func (m *machine) start() {
 	}
 	args = append(args, "--listen", m.addr())
 	args = append(args, m.flags...)
+	if m.zone != "" && m.role != "store" {
+		args = append(args, "--zone", m.zone)
+	}
 	if (l.trustsRelays || !l.tls) && m.role != "store" {
 		args = append(args, "--trust-relays")
 	}

@@ -95,7 +95,7 @@ func runAll() (exitCode int) {
 	group.SetLimit(*parallel)
 	for _, i := range startingOrder() {
 		s := scenarios[i]
-		if !selected.MatchString(s.name) || (s.name == twoReleases && *previous == "") {
+		if !selected.MatchString(s.name) || (s.beginsWithPrevious() && *previous == "") {
 			continue
 		}
 		if s.name == firstHeavy && *first == "" {
@@ -240,7 +240,7 @@ func play(s scenario) {
 	l := &lab{scenario: s, binary: *binary, dir: *out, load: load, filtered: map[*machine]bool{}}
 	l.rand = rand.New(rand.NewPCG(*seed, nameSum))
 	l.record.Began = time.Now()
-	if s.name == twoReleases {
+	if s.beginsWithPrevious() {
 		l.binary = *previous
 	}
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/client"
 )
 
 // kind says what an operation asked for.
@@ -41,6 +43,10 @@ const (
 	kindLie       kind = "lie"        // The thief Via answered with the timestamp Value.
 	kindHeld      kind = "held"       // The call Key met an election. Saw is its error, if any.
 	kindTry       kind = "try"        // Package txn sent the node Via one try of a call.
+	kindEdition   kind = "edition"    // A server answered a poll of the route feed.
+	kindFed       kind = "fed"        // A Router had a new edition, whose date is Value.
+	kindCached    kind = "cached"     // That Router had a Route to Key, whose epoch is Value.
+	kindPin       kind = "pin"        // The node Via said that the Route to Key was pinned.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
@@ -69,8 +75,9 @@ type op struct {
 	Count     uint64 `json:",omitempty"`
 	Sent, Got time.Duration
 	OK        bool
-	Claim     *claim `json:",omitempty"`
-	Saw, Want string `json:",omitempty"`
+	Claim     *claim        `json:",omitempty"`
+	Route     *client.Route `json:",omitempty"`
+	Saw, Want string        `json:",omitempty"`
 }
 
 // claim holds the verdicts of one run of `meridian status`.
@@ -101,6 +108,7 @@ const (
 	clientServed  fact = "client served"   // Every range must keep serving the client Via.
 	takenOver     fact = "taken over"      // One takeover is all that can move time ahead.
 	rebuiltAway   fact = "rebuilt away"    // The ranges of the node Via were rebuilt elsewhere.
+	fed           fact = "fed"             // A Router must keep getting editions of the route feed.
 )
 
 // window is a period in which a fact held. It lies strictly inside the fault that caused it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -34,9 +35,11 @@ const (
 	// unless the flag -first sets the order.
 	firstHeavy = "many-ranges"
 
-	// twoReleases begins with the binary of the flag -previous, and is skipped without that.
 	twoReleases = "upgrade"
 )
+
+// beginsWithPrevious says that it needs the binary of the flag -previous, or else is skipped.
+func (s scenario) beginsWithPrevious() bool { return strings.HasPrefix(s.name, twoReleases) }
 
 func steps(all ...func(*lab)) []func(*lab) { return all }
 
@@ -56,6 +59,35 @@ func finish(l *lab) { l.isOver = true }
 var scenarios = []scenario{
 	{"slow-copies", 3, 4, false, false, 5 * second,
 		steps(repairFullRange(230, 1, "20mbit"), finish)},
+	{"upgrade-secret", 3, 3, true, false, never, steps(outlastSharedSecret, finish)},
+	{"sites-leaders", 5, 6, true, false, never, steps(useTwoNearZones, loseLeadingZone(frozen),
+		loseLeadingZone(cutOff), finish)},
+	{"sites-rules", 3, 6, false, false, never, steps(
+		loseZoneAmidRule(twoNearOneFar+"east,west", "2+2+1", 5),
+		loseZoneAmidRule("rule set default --zones east=1,west=2,far=2", "1+2+2", 5),
+		loseZoneAmidRule("rule set default --zones east=1,west=1,far=1", "1+1+1", 3), finish)},
+	{"sites-lost", 3, 6, true, false, 3 * second,
+		steps(watchPins, loseEachZone, waitForDeadZone, finish)},
+	{"routes-majority", 3, 4, true, true, never, steps(once(watchRoutes), isolateRelayWithLeader,
+		wakeAlone, loseTwo, stutter, storm, awaitRoutes)},
+	{"routes-failovers", 3, 4, true, true, never,
+		steps(once(watchRoutes), lookUpThroughFailovers, silenceFeeders, awaitRoutes)},
+	{"routes-restore", 3, 4, true, true, 10 * second, steps(once(watchRoutes), once(watchPins),
+		recoverAlone, awaitRoutes, restoreTwice, awaitRoutes, recoverAndReturn, awaitRoutes)},
+	{"false-routes", 3, 4, true, true, never, steps(lieAboutRoutes, finish)},
+	{"pins-laggard", 3, 7, true, false, never, steps(watchPins, changeBehindHolder, finish)},
+	{"pins-churn", 3, 5, true, true, never, steps(once(watchPins), serveBesideSilentNodes, storm)},
+	{"pins-rebuild", 3, 4, true, false, never,
+		steps(watchPins, watchRoutes, rebuildBesideLivePair, awaitRoutes, finish)},
+	{"former-replica", 3, 8, true, false, never,
+		steps(lieAfterMove(false), lieAfterMove(true), finish)},
+	{"hung-disks", 3, 3, true, false, never, steps(hangDisks, hangLeadersDisk, finish)},
+	{"challenges", 3, 4, false, true, never, steps(stutterStores)},
+	{"lookup-storm", 3, 3, true, false, never, steps(floodWithLookups, finish)},
+	{byNames, 3, 3, false, false, never, steps(reconnectWithoutNames, finish)},
+	{"large-packets", 3, 3, true, false, never, steps(dropLargePackets, finish)},
+	{"new-addresses", 3, 4, false, false, never,
+		steps(rotateStores, rotateStores, rotateMembers, finish)},
 	{"rebuild-money", 3, 6, false, false, never, steps(commitAcrossRebuild, finish)},
 	{"old-disk-three", 3, 3, false, false, 5 * second, steps(oldDiskBesideDeadNode(false),
 		cutPowerBesideDeadNode, oldDiskBesideDeadNode(true), finish)},
