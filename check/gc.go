@@ -65,17 +65,22 @@ func (l *lab) judgeTransfer(c *txn.DB, p accountPair, how string, told error) {
 // nodes time to collect. Beside a gateway that has died, the nodes may refuse to.
 func (l *lab) collect(c *txn.DB, pairs []accountPair, move func(safePoint uint64) error) {
 	for _, p := range pairs {
-		l.retry("overwriting a primary key", func() error {
-			return c.Update(l.load, func(t *txn.Txn) error {
-				balance, err := t.Get(l.load, []byte(p.payer))
-				t.Put([]byte(p.payer), balance)
-				return err
-			})
-		})
+		l.overwrite(c, p.payer)
 	}
 	l.fault("move the GC safe point")
 	err := move(l.timestamp(c))
 	l.hold(collectWithin, fmt.Sprint("old versions are collected, and the error was ", err))
+}
+
+// overwrite gives a key a new version with the same value.
+func (l *lab) overwrite(c *txn.DB, key string) {
+	l.retry("overwriting a primary key", func() error {
+		return c.Update(l.load, func(t *txn.Txn) error {
+			balance, err := t.Get(l.load, []byte(key))
+			t.Put([]byte(key), balance)
+			return err
+		})
+	})
 }
 
 func (l *lab) timestamp(c *txn.DB) uint64 {

@@ -65,7 +65,8 @@ var scenarios = []scenario{
 	{"sites-rules", 3, 6, false, false, never, steps(
 		loseZoneAmidRule(twoNearOneFar+"east,west", "2+2+1", 5),
 		loseZoneAmidRule("rule set default --zones east=1,west=2,far=2", "1+2+2", 5),
-		loseZoneAmidRule("rule set default --zones east=1,west=1,far=1", "1+1+1", 3), finish)},
+		loseZoneAmidRule("rule set default --yes --zones east=1,west=1,far=1", "1+1+1", 3),
+		finish)},
 	{"sites-lost", 3, 6, true, false, 3 * second,
 		steps(watchPins, loseEachZone, waitForDeadZone, finish)},
 	{"routes-majority", 3, 4, true, true, never, steps(once(watchRoutes), isolateRelayWithLeader,
