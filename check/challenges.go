@@ -48,3 +48,30 @@ func stutterStores(l *lab) {
 	l.expect(mustServe, allKeys, from, l.now(), "the storage nodes stutter")
 	l.settle()
 }
+
+// freezeLeaderAfterMoves moves each range's followers while a client is idle, and then freezes the
+// leader. So the client's routes do not name the successor.
+func freezeLeaderAfterMoves(l *lab) {
+	const via = "old routes"
+	stores := l.shuffled(l.stores)
+	leader := stores[2]
+	l.gather(func(int) []*machine { return stores[:3] })
+	l.leadFrom(l.nodeID(leader))
+	c := l.newDB()
+	for prefix := range registers {
+		l.insertWith(c, via, prefix)
+	}
+	l.gather(func(int) []*machine { return stores[2:] })
+	l.leadFrom(l.nodeID(leader))
+	leader.pause()
+	from := l.now()
+	for prefix := range registers {
+		l.every(100*time.Millisecond, func() { l.insertWith(c, via, prefix) })
+	}
+	const why = "a leader is frozen, and its followers are new"
+	l.holdServing(20*second, why)
+	l.expectServed([]string{via}, from, l.now(), why)
+	leader.resume()
+	l.insist("resume")
+	l.settleStores()
+}

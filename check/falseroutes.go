@@ -127,7 +127,8 @@ func (l *lab) newRouteThief(
 			return answer.Body
 		}
 		body := tell(request, answer)
-		if !bytes.Equal(body, answer.Body) {
+		hasAskedOther := ask != nil && !bytes.Equal(ask(request), request.Body)
+		if hasAskedOther || !bytes.Equal(body, answer.Body) {
 			t.lies.Add(1)
 		}
 		return body
