@@ -280,3 +280,17 @@ func restoreAmidDrain(l *lab) {
 	l.compare(kindKept, l.now(), "the ID of a node whose drain was cancelled", l.nodeID(m), id)
 	l.insist("resume")
 }
+
+// failOverAfterPurge changes the leader before any range has reported again. No route may then be
+// older than those that were purged, since no storage node has such a route.
+func failOverAfterPurge(l *lab) {
+	leader := l.leaderFirst()[0]
+	l.noteAway(l.stores)
+	l.cut(l.stores, l.frontends())
+	l.insist("range purge --yes --all")
+	leader.kill()
+	l.hold(5*second, "a new leader has no routes")
+	leader.start()
+	l.heal()
+	l.settle()
+}

@@ -226,7 +226,7 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 		l.gather(func(int) []*machine { return stores[:3] })
 		robbed := stores[0]
 		node := l.nodeID(robbed)
-		l.insist("range transfer --key %s --to %d", thiefsKey, node)
+		l.operate(20*second, "range transfer --key %s --to %d", thiefsKey, node)
 		time.Sleep(2 * second)
 		c := l.newDB()
 		defer c.Close()
