@@ -1024,3 +1024,9 @@ exists, and now requires at both levels that the voter's replies do not count. T
 They now cut that link. Three more tests hide that new proof, so that they still reach their own safeguards.
 Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. A second reader, a model, read the rule and ran two storms of its own
 on it without the two dropped safeguards. None of their [failures](doubt.md) was traced to those. It did not compare each mutant with its predecessor.
+
+## Payments beside a far zone
+
+`TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` failed, by [starved-transfers](bugs/starved-transfers.md). We first meant to replace it with a form in which a teller
+that has paid waits for the others. A second reader, a model, read that and found it less strict: it changes the load, and no longer sees the very thing that failed.
+So the old form stays, marked, as `TestNoTellerIsStarvedBesideAFarZone`. The new form runs beside it, and still catches a stuck account.

@@ -33,6 +33,10 @@ type tortureCmd struct {
 	XDP  bool `name:"xdp" help:"Run members and relays with --xdp, on veth devices. It needs root."`
 
 	GCLifetime time.Duration `name:"gc-lifetime" placeholder:"DURATION" help:"Have the cluster collect garbage with this lifetime, in place of a client, and audit old snapshots too."`
+	// TakeTurns tells a stuck account from a teller that loses every conflict, and gains no speed.
+	// It is off because the second is an outage too. Turn it on to see past that known issue, in
+	// 2+2+1. See journal/bugs/starved-transfers.md.
+	TakeTurns bool `help:"While payments are checked, have each teller that has paid wait for the others."`
 	cli.JSONFlag
 }
 
@@ -79,6 +83,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 	}
 	config.Topology = topology
 	config.Once = c.Once
+	config.TellersTakeTurns = c.TakeTurns
 	config.XDP = c.XDP
 	config.GCLifetime = c.GCLifetime
 	config.Longest = torture.DefaultLongest(c.Duration)

@@ -80,6 +80,9 @@ type Config struct {
 	Seed     uint64
 	Faults   []string  // the only faults to draw, by name; by default, all
 	Progress io.Writer // gets a line for each fault
+
+	// TellersTakeTurns has each teller that has paid wait until a check of payments has ended.
+	TellersTakeTurns bool
 	// GCLifetime, if it is set, has the cluster collect garbage. Otherwise the bank does.
 	GCLifetime time.Duration
 }

@@ -90,7 +90,7 @@ func (s *storage) runBank(ctx context.Context, until <-chan struct{}, underWay f
 		Until:    until,
 		Seed:     s.Seed,
 		Workers:  tellers,
-		Paid:     func(teller int) { s.paid[teller].Store(int64(s.history.Now())) },
+		Paid:     func(teller int) { s.notePayment(ctx, teller) },
 		Accounts: 100,
 		Rate:     200,
 		Retain:   30 * time.Second,

@@ -3,22 +3,35 @@ package torture
 import (
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
+
+const zoneFlags = "--seed 1 --relays 0 --stores 3 --once --duration 20m --longest 0s " +
+	"--faults zone-blackout,zone-frozen,zone-cut-off --zones "
 
 //suite:quiet
 func TestPaymentsGoOnThroughTheLossOfAZone(t *testing.T) {
 	t.Parallel()
 	labtest.NeedNamespaces(t)
-	for _, layout := range []string{"three", "2+2+1"} {
+	for _, layout := range []string{"three", "2+2+1 --take-turns"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			flags := "--seed 1 --relays 0 --stores 3 --once --duration 20m --longest 0s " +
-				"--faults zone-blackout,zone-frozen,zone-cut-off --zones " + layout
+			flags := zoneFlags + layout
 			report := runCommand(t, labtest.Binary(t), flags)
 			if report.Violations > 0 || report.ByWorkload["payments under a fault"] != 6 {
 				t.Fatalf("rerun with: meridian-lab torture %s", flags)
 			}
 		})
 	}
+}
+
+func TestNoTellerIsStarvedBesideAFarZone(t *testing.T) {
+	knownbug.Expect(t, "starved-transfers", "tellers have made no payment")
+	labtest.NeedNamespaces(t)
+	report := runCommand(t, labtest.Binary(t), zoneFlags+"2+2+1")
+	if report.Violations == 0 {
+		t.Skip("by luck, every teller won a conflict in time, as in about half of all runs")
+	}
+	t.Fatal(report.Problems)
 }
