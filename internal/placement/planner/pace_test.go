@@ -3,6 +3,7 @@ package planner
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -164,6 +165,13 @@ func (s *sliceTimer) time(round func()) {
 	s.longestRound = max(s.longestRound, time.Since(began))
 }
 
+func liveHeapBytes() float64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
 func BenchmarkADeadZone(b *testing.B) {
 	for _, size := range []struct{ nodes, ranges int }{{501, 4e6}, {1002, 2e6}} {
 		for _, spread := range []string{"zone", ""} {
@@ -171,7 +179,9 @@ func BenchmarkADeadZone(b *testing.B) {
 				var timer sliceTimer
 				for b.Loop() {
 					z := newZones(b, size.nodes, size.ranges, spread)
+					before := liveHeapBytes()
 					z.run(70*time.Second, &timer)
+					b.ReportMetric((liveHeapBytes()-before)/(1<<20), "MiB-of-tasks")
 					timer.time(z.endWaits)
 					z.run(70*time.Second, &timer)
 					timer.time(func() { z.Explain() })
