@@ -177,7 +177,7 @@ func (p *Planner) Explain() (shared []SharedReason) {
 		if !ok {
 			continue
 		}
-		cause := reasonOf(new(rangemap.Range), p.tasks.byRange[id]).Cause
+		cause := reasonOf(new(rangemap.Range), p.tasks.of(id)).Cause
 		s := byCause[cause]
 		s.Ranges += alike.Len()
 		s.Example = min(cmp.Or(s.Example, id), id)
@@ -185,7 +185,7 @@ func (p *Planner) Explain() (shared []SharedReason) {
 	}
 	for _, s := range byCause {
 		example, _ := p.ranges.Range(s.Example)
-		s.Reason = reasonOf(&example, p.tasks.byRange[s.Example])
+		s.Reason = reasonOf(&example, p.tasks.of(s.Example))
 		shared = append(shared, s)
 	}
 	slices.SortFunc(shared, func(a, b SharedReason) int {
@@ -207,7 +207,7 @@ func (p *Planner) ExplainRange(id rangemap.RangeID) (Explanation, error) {
 		return Explanation{}, err
 	}
 	e := Explanation{Rule: p.rules.at(r.Start).Name}
-	t := p.tasks.byRange[id]
+	t := p.tasks.of(id)
 	switch {
 	case t != nil && t.move != nil:
 		e.Moves = []Move{t.move.Move}
@@ -289,7 +289,7 @@ func (p *Planner) ExplainNode(id rangemap.NodeID) (Explanation, error) {
 	// Of the node's ranges that are waiting, one example of each cause is shown.
 	for i := range n.Totals.Replicas {
 		r := p.ranges.RangeOn(n.Node, i)
-		if t := p.tasks.byRange[r.ID]; t != nil && t.move == nil {
+		if t := p.tasks.of(r.ID); t != nil && t.move == nil {
 			why := p.whyWaiting(&r, t)
 			sameCause := func(told Reason) bool {
 				return told.Cause == why.Cause

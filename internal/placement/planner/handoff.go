@@ -190,7 +190,7 @@ func (p *Planner) handOverTasks(h *Handoff) {
 		return left > 0
 	}
 	p.tasks.moving.Scan(add)
-	p.tasks.held.Scan(add)
+	p.tasks.held.ascend(wakeKey{at: longAgo}, add)
 	for _, n := range p.nodes.all {
 		left = queuedHandedOver
 		n.copyQueue.Scan(add)

@@ -265,8 +265,8 @@ func (p *Planner) reviewChangedNodes() {
 // for long enough to be merged.
 func (p *Planner) reviewDue() {
 	for range maxReviews {
-		if t := firstDue(p.now, p.tasks.moving, p.tasks.held); t != nil {
-			p.review(t.id, false)
+		if id, ok := p.tasks.firstDue(p.now); ok {
+			p.review(id, false)
 		} else if id, ok := p.small.nextDue(p.now); ok {
 			p.review(id, false)
 		} else if !p.tasks.continueWaking(p.now) {
@@ -276,7 +276,7 @@ func (p *Planner) reviewDue() {
 	}
 	// Millions of holds can end together, and the moves under way must not wait behind them.
 	for range p.tasks.moving.Len() {
-		if t := firstDue(p.now, p.tasks.moving); t != nil {
+		if t, ok := p.tasks.moving.Min(); ok && t.wakeAt <= p.now {
 			p.review(t.id, false)
 			p.mayPause()
 		}

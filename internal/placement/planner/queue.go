@@ -37,7 +37,7 @@ func (p *Planner) review(id rangemap.RangeID, reported bool) {
 	if exists && reported {
 		p.noteEvidence(&r)
 	}
-	t := p.tasks.byRange[id]
+	t := p.tasks.of(id)
 	if t == nil {
 		// Nearly always the range needs nothing, and then nothing is allocated.
 		if !exists {
@@ -91,7 +91,7 @@ func (p *Planner) enqueue(r *rangemap.Range, t *task) {
 		// The range needs nothing any more.
 	case t.need.hold.Cause != "":
 		t.wakeAt = p.now + t.need.retry
-		p.tasks.add(t, p.tasks.held)
+		p.tasks.hold(t)
 	case t.need.Kind == AddLearner:
 		p.tasks.add(t, p.node(r.Leader).copyQueue)
 	default:

@@ -97,7 +97,7 @@ func (p *Planner) swapSpoilsMaintenance(r *rangemap.Range, m *move) bool {
 // isStable says whether a range has just the replicas that its rule asks for, all healthy, and no
 // move under way. Only such a range is moved for a reason that is not its own, such as balance.
 func (p *Planner) isStable(r *rangemap.Range) bool {
-	t := p.tasks.byRange[r.ID]
+	t := p.tasks.of(r.ID)
 	if t != nil && (t.move != nil || t.request != nil || t.need.hold.Cause == Stuck) {
 		return false
 	}

@@ -70,7 +70,7 @@ func (p *Planner) followTakeover(surveyed bool) bool {
 	// budget that they need.
 	for _, n := range p.nodes.all {
 		for _, learner := range n.Learners[:min(len(n.Learners), maxLightMoves)] {
-			if p.tasks.byRange[learner.Range] == nil {
+			if p.tasks.of(learner.Range) == nil {
 				p.review(learner.Range, false)
 			}
 		}
@@ -104,7 +104,7 @@ func (p *Planner) continueScan() {
 			break
 		}
 		count++
-		if p.tasks.byRange[r.ID] == nil {
+		if p.tasks.of(r.ID) == nil {
 			p.review(r.ID, false)
 		}
 	}

@@ -29,11 +29,12 @@ type task struct {
 	// enqueue sets the remaining fields. The queues are sorted by them and by need, and
 	// taskTable.counts sums them, so they may change only while the task is in no queue.
 	queue    *taskQueue
+	isHeld   bool
 	queuedAt time.Duration
 	// number is taskTable.added as of when the task was queued.
 	number uint64
-	// alike is the set in taskTable.byState that has the task.
-	alike *btree.Set[rangemap.RangeID]
+	// listedAs is its key in taskTable.byState.
+	listedAs taskState
 	// wakeAt is when a parked task is reviewed again.
 	wakeAt time.Duration
 	// priority is the index of the need's cause in priorityOrder, or -1 if it is not listed there.
@@ -50,7 +51,7 @@ func newTaskQueue(less func(a, b *task) bool) *taskQueue {
 
 // wakesBefore is the order of the parked tasks.
 func wakesBefore(a, b *task) bool {
-	return a.wakeAt < b.wakeAt || (a.wakeAt == b.wakeAt && a.id < b.id)
+	return a.wakeKey().before(b.wakeKey())
 }
 
 // goesBefore is the order of a node's queues. Among equally urgent ranges the largest goes first,
@@ -74,12 +75,14 @@ func compareUrgency(a, b *task) int {
 //
 // After the loss of a zone every range has a task, so nothing may visit them all at once.
 type taskTable struct {
+	// byRange lacks the held tasks.
 	byRange map[rangemap.RangeID]*task
 	// The parked tasks wait for a time and not for their turn. Those in moving have a move under
 	// way, and those in held a need that is on hold.
-	moving, held *taskQueue
-	waking       waking
-	counts       counts
+	moving *taskQueue
+	held   heldTasks
+	waking waking
+	counts counts
 	// added counts the calls of add.
 	added uint64
 	// byState has the tasks' ranges, for Explain.
@@ -103,48 +106,71 @@ func newTaskTable() taskTable {
 	return taskTable{
 		byRange: map[rangemap.RangeID]*task{},
 		moving:  newTaskQueue(wakesBefore),
-		held:    newTaskQueue(wakesBefore),
+		held:    newHeldTasks(),
 		byState: map[taskState]*btree.Set[rangemap.RangeID]{},
 	}
 }
 
+// of returns a range's task, or nil. It may be a copy, and is valid until the task is next removed.
+func (tt *taskTable) of(id rangemap.RangeID) *task {
+	if t := tt.byRange[id]; t != nil {
+		return t
+	}
+	return tt.held.get(id)
+}
+
+func (t *task) isInTable() bool { return t.queue != nil || t.isHeld }
+
 func (tt *taskTable) add(t *task, queue *taskQueue) {
-	assert(t.queue == nil, "a task was put into two queues")
-	tt.added++
-	t.number = tt.added
+	tt.countIn(t)
 	t.queue = queue
 	queue.Set(t)
 	tt.byRange[t.id] = t
+}
+
+func (tt *taskTable) hold(t *task) {
+	tt.countIn(t)
+	t.isHeld = true
+	tt.held.add(t)
+}
+
+func (tt *taskTable) countIn(t *task) {
+	assert(!t.isInTable(), "a task was put into two queues")
+	tt.added++
+	t.number = tt.added
 	tt.counts.add(t, +1)
-	state := t.state()
-	if tt.byState[state] == nil {
-		tt.byState[state] = new(btree.Set[rangemap.RangeID])
+	t.listedAs = t.state()
+	if tt.byState[t.listedAs] == nil {
+		tt.byState[t.listedAs] = new(btree.Set[rangemap.RangeID])
 	}
-	t.alike = tt.byState[state]
-	t.alike.Insert(t.id)
+	tt.byState[t.listedAs].Insert(t.id)
 }
 
 // remove does nothing if the task is not in the table.
 func (tt *taskTable) remove(t *task) {
-	if t.queue == nil {
+	switch {
+	case t.isHeld:
+		tt.held.remove(t)
+		t.isHeld = false
+	case t.queue != nil:
+		t.queue.Delete(t)
+		t.queue = nil
+		delete(tt.byRange, t.id)
+	default:
 		return
 	}
-	t.queue.Delete(t)
-	t.queue = nil
-	delete(tt.byRange, t.id)
 	tt.counts.add(t, -1)
-	t.alike.Delete(t.id)
+	tt.byState[t.listedAs].Delete(t.id)
 }
 
-// firstDue returns the parked task whose timer ran out first, or nil if none has.
-func firstDue(now time.Duration, queues ...*taskQueue) (first *task) {
-	for _, queue := range queues {
-		t, ok := queue.Min()
-		if ok && t.wakeAt <= now && (first == nil || wakesBefore(t, first)) {
-			first = t
-		}
+// firstDue returns the range of the parked task whose timer ran out first, if any has.
+func (tt *taskTable) firstDue(now time.Duration) (_ rangemap.RangeID, ok bool) {
+	first, ok := tt.held.order.Min()
+	if t, isMoving := tt.moving.Min(); isMoving && (!ok || t.wakeKey().before(first)) {
+		first = t.wakeKey()
+		ok = true
 	}
-	return first
+	return first.id, ok && first.at <= now
 }
 
 // wakeStride is how many held tasks are made due at a time. That takes about 2 ms.
@@ -153,7 +179,7 @@ const wakeStride = 2048
 // waking is a pass over the held tasks that makes each of them due.
 type waking struct {
 	// next has the place in the queue from which the pass goes on. It is nil between passes.
-	next *task
+	next *wakeKey
 	// A task whose number is above through has been reviewed since the last call of wakeParked.
 	through uint64
 	// mustRepeat says that this call came during the pass, and so another pass must follow.
@@ -163,12 +189,18 @@ type waking struct {
 // wakeParked makes every parked task due for review, except those that are backing off after a
 // stuck move. If many are held, it leaves most of them to continueWaking.
 func (tt *taskTable) wakeParked(now time.Duration) {
-	makeDue(tt.moving, tt.moving.Items(), now)
+	for _, t := range tt.moving.Items() {
+		if t.mayWakeEarly(now) {
+			tt.moving.Delete(t)
+			t.wakeAt = now
+			tt.moving.Set(t)
+		}
+	}
 	w := &tt.waking
 	w.through = tt.added
 	w.mustRepeat = w.next != nil
 	if w.next == nil {
-		w.next = &task{wakeAt: now}
+		w.next = &wakeKey{at: now}
 		tt.continueWaking(now)
 	}
 }
@@ -183,29 +215,27 @@ func (tt *taskTable) continueWaking(now time.Duration) bool {
 	w.next = nil
 	var unreviewed []*task
 	left := wakeStride
-	tt.held.Ascend(from, func(t *task) bool {
+	tt.held.ascend(*from, func(t *task) bool {
 		if left == 0 {
-			w.next = &task{wakeAt: t.wakeAt, id: t.id}
-		} else if t.number <= w.through {
+			w.next = new(t.wakeKey())
+		} else if t.number <= w.through && t.mayWakeEarly(now) {
 			unreviewed = append(unreviewed, t)
 		}
 		left--
 		return w.next == nil
 	})
-	makeDue(tt.held, unreviewed, now)
+	for _, t := range unreviewed {
+		tt.held.remove(t)
+		t.wakeAt = now
+		tt.held.add(t)
+	}
 	if w.next == nil && w.mustRepeat {
 		w.mustRepeat = false
-		w.next = &task{wakeAt: now}
+		w.next = &wakeKey{at: now}
 	}
 	return true
 }
 
-func makeDue(queue *taskQueue, tasks []*task, now time.Duration) {
-	for _, t := range tasks {
-		if t.need.hold.Cause != Stuck && t.wakeAt > now {
-			queue.Delete(t)
-			t.wakeAt = now
-			queue.Set(t)
-		}
-	}
+func (t *task) mayWakeEarly(now time.Duration) bool {
+	return t.need.hold.Cause != Stuck && t.wakeAt > now
 }

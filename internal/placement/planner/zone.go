@@ -138,7 +138,7 @@ func needsSlowVoterSince(survivors []*node, c voterCounts) (since time.Duration,
 // isSteady is isStable, but is also true of a range that only waits for a zone. Such a range may
 // change its leader for balance or heat, and may leave a full disk.
 func (p *Planner) isSteady(r *rangemap.Range) bool {
-	t := p.tasks.byRange[r.ID]
+	t := p.tasks.of(r.ID)
 	if t == nil || t.need.hold.Cause != ZoneSilent {
 		return p.isStable(r)
 	}
