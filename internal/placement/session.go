@@ -163,6 +163,7 @@ func (l *Leader) absorbReports() {
 				l.ranges.with(func(m *rangemap.Map) {
 					claims := &l.corroboration.claims
 					claims.isBatching = l.isFlooded()
+					m.PrefetchReports(reports)
 					for i := range reports {
 						l.absorb(m, &reports[i], s)
 					}

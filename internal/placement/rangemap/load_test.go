@@ -43,7 +43,7 @@ func BenchmarkLoadFourMillion(b *testing.B) {
 		for b.Loop() {
 			m := New()
 			for _, piece := range pieces {
-				_ = Decode(piece, m.LearnLatest)
+				_ = m.DecodeAhead(piece, m.LearnLatest)
 			}
 		}
 	}
@@ -60,4 +60,40 @@ func BenchmarkLoadFourMillion(b *testing.B) {
 		}
 	})
 	b.Run("sorted", learn)
+}
+
+// Each turn gives a million ranges, taken at random from four, a new leader.
+func BenchmarkNewLeaders(b *testing.B) {
+	const count = 4_000_000
+	m := New()
+	for _, piece := range savedRoutes(count) {
+		_ = m.DecodeAhead(piece, m.Learn)
+	}
+	order := rand.Perm(count)[:count/4]
+	with := func(decode func([]byte, func(Range)) error) func(*testing.B) {
+		return func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				var encoded []byte
+				for _, i := range order {
+					r, _ := m.Range(RangeID(4*i + 1000))
+					r.Term++
+					r.Leader = r.Replicas[r.Term%3].Node
+					encoded = r.Append(encoded)
+				}
+				b.StartTimer()
+				_ = decode(encoded, m.LearnLatest)
+			}
+		}
+	}
+	b.Run("one by one", with(Decode))
+	b.Run("prefetched", with(m.DecodeAhead))
+	b.Run("exported", func(b *testing.B) {
+		var page []byte
+		for b.Loop() {
+			for at := m.Stamp() - Stamp(len(order)); at < m.Stamp(); {
+				page, at = m.AppendRoutes(page[:0], at, 64<<10)
+			}
+		}
+	})
 }

@@ -89,6 +89,9 @@ func (m *Map) AppendRoutes(
 			redundant = redundant[1:]
 		}
 		isRedundant := len(redundant) > 0 && redundant[0].After < e.stamp
+		if (i-first)%PrefetchLen == 0 && !isRedundant {
+			m.prefetchEntries(i)
+		}
 		if (isRedundant && e.slot != 0) || m.isObsolete(e) {
 			continue
 		}

@@ -219,7 +219,7 @@ func (c *Copy) learn(head Head, routes []byte, saved bool) error {
 		learn = c.Map.LearnLatest
 	}
 	changes := rangemap.StampSpan{After: c.Map.Stamp()}
-	if err := rangemap.Decode(routes, learn); err != nil {
+	if err := c.Map.DecodeAhead(routes, learn); err != nil {
 		return err
 	}
 	changes.Through = c.Map.Stamp()

@@ -1,0 +1,111 @@
+package rangemap
+
+import "slices"
+
+// With millions of ranges, most of the time for a report goes to cache misses: for its ID, its
+// slot, its replicas, its keys and its bucket, each of which is found through an earlier one. The
+// processor can wait for many misses at once, but only in a short loop. So for a batch of ranges
+// each of those steps is first taken in a loop of its own (group prefetching).
+
+// PrefetchLen is how many ranges are best prefetched together.
+const PrefetchLen = 128
+
+// Prefetch brings ranges into the processor's caches, before they are read or reported one by one.
+// It changes nothing.
+func (m *Map) Prefetch(ids []RangeID) {
+	var buffer [PrefetchLen]slotID
+	for some := range slices.Chunk(ids, PrefetchLen) {
+		slots := buffer[:len(some)]
+		for i, id := range some {
+			slots[i] = m.slotOf[id]
+		}
+		m.prefetchSlots(slots)
+	}
+}
+
+// prefetchSlots may overwrite its argument. It returns a number without meaning, so that the
+// compiler keeps its reads.
+//
+//go:noinline
+func (m *Map) prefetchSlots(slots []slotID) (sum uint64) {
+	slots = slices.DeleteFunc(slots, func(at slotID) bool { return at == 0 })
+	for _, at := range slots {
+		s := m.slot(at) // It spans three cache lines.
+		sum += uint64(s.id) + uint64(s.bytes) + uint64(s.bucket)
+	}
+	for _, at := range slots {
+		s := m.slot(at)
+		sum += m.buckets[s.bucket/Buckets][s.bucket%Buckets].sum
+		if replicas := m.replicas.get(s.replicas); len(replicas) > 0 {
+			sum += replicas[0].ID + replicas[len(replicas)-1].ID
+		}
+	}
+	for _, at := range slots {
+		s := m.slot(at)
+		if s.start.len > 0 && s.end.len > 0 {
+			sum += uint64(m.tiling.keys.get(s.start)[0] + m.tiling.keys.get(s.end)[0])
+		}
+	}
+	return sum
+}
+
+// prefetchEntries is for the route log's entries from first on.
+func (m *Map) prefetchEntries(first int) {
+	slots := make([]slotID, 0, PrefetchLen)
+	for i := first; i < min(first+PrefetchLen, m.routes.entries.len()); i++ {
+		slots = append(slots, m.routes.entries.at(i).slot)
+	}
+	m.prefetchSlots(slots)
+}
+
+// PrefetchReports is Prefetch for ranges that are about to be reported or learned.
+func (m *Map) PrefetchReports(reports []Range) {
+	var ids [PrefetchLen]RangeID
+	for some := range slices.Chunk(reports, PrefetchLen) {
+		for i := range some {
+			ids[i] = some[i].ID
+		}
+		m.Prefetch(ids[:len(some)])
+		m.prefetchNewBuckets(some)
+	}
+}
+
+//go:noinline
+func (m *Map) prefetchNewBuckets(reports []Range) (sum slotID) {
+	buckets := make([]*bucket, 0, PrefetchLen)
+	for i := range reports {
+		if n := m.nodes[reports[i].Leader]; n != nil {
+			buckets = append(buckets, &m.buckets[n.firstBucket/Buckets][bucketOf(reports[i].ID)])
+		}
+	}
+	for _, b := range buckets {
+		if len(b.slots) > 0 {
+			sum += b.slots[len(b.slots)-1]
+		}
+	}
+	return sum
+}
+
+// DecodeAhead is Decode for routes that visit puts into this map.
+func (m *Map) DecodeAhead(encoded []byte, visit func(Range)) error {
+	batch := make([]Range, 0, PrefetchLen)
+	var replicas []Replica
+	flush := func() {
+		m.PrefetchReports(batch)
+		for _, r := range batch {
+			visit(r)
+		}
+		batch = batch[:0]
+		replicas = replicas[:0]
+	}
+	err := Decode(encoded, func(r Range) {
+		replicas = append(replicas, r.Replicas...)
+		r.Replicas = replicas[len(replicas)-len(r.Replicas):]
+		batch = append(batch, r)
+		if len(batch) == PrefetchLen {
+			flush()
+		}
+	})
+	flush()
+	return err
+}
