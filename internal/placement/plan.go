@@ -31,7 +31,7 @@ const (
 	// must end once all ranges are fresh: at that rate the planner reviews 20,000 reports a second,
 	// and 2 million ranges send 33,000 a second as a matter of routine.
 	floodStreams = 16
-	planInFlood  = 400 * time.Millisecond
+	planInFlood  = 100 * time.Millisecond
 )
 
 // Command is a planner's step, with all that a storage node needs to carry it out.
@@ -83,10 +83,10 @@ func (l *Leader) planLoop() {
 			switch {
 			case l.isFlooded() && !m.AllFresh():
 				pause = planInFlood
-			case m.Backlog() > 0:
+			case m.Backlog() > 0, l.planner.WasCutShort():
 				pause = planAgain
 			case len(round.commands) > 0, began-m.TermStart() < takeoverTime:
-				pause = min(max(planSoon, restPerRound*(l.now()-began)), planEvery)
+				pause = min(max(planSoon, restPerRound*(l.now()-began-round.rested)), planEvery)
 			default:
 				pause = planEvery
 			}
@@ -103,13 +103,16 @@ type pacedRound struct {
 	leader     *Leader
 	ranges     *rangemap.Map
 	sliceBegan time.Duration
-	commands   []*Command
+	// rested is for how long it has paused.
+	rested   time.Duration
+	commands []*Command
 }
 
 func (r *pacedRound) IsSliceOver() bool { return r.leader.now()-r.sliceBegan >= planSlice }
 
 func (r *pacedRound) Pause(steps []planner.Step) {
 	r.add(steps)
+	pausedAt := r.leader.now()
 	r.leader.ranges.mu.Unlock()
 	if r.leader.isFlooded() {
 		time.Sleep(restPerRound * planSlice) // The reports may name new leaders.
@@ -118,6 +121,7 @@ func (r *pacedRound) Pause(steps []planner.Step) {
 	}
 	r.leader.ranges.mu.Lock()
 	r.sliceBegan = r.leader.now()
+	r.rested += r.sliceBegan - pausedAt
 }
 
 func (r *pacedRound) add(steps []planner.Step) {

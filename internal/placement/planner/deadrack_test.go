@@ -44,9 +44,12 @@ func BenchmarkADeadRack(b *testing.B) {
 	for b.Loop() {
 		z := newZones(b, 504, 4e6, "zone")
 		policy := z.Policy()
-		policy.Settings = Settings{RepairWait: 10 * time.Second, SplitBytes: 1 << 30}
+		policy.Settings = Settings{
+			RepairWait: 10 * time.Second,
+			SplitBytes: policy.Settings.SplitBytes, MergeBytes: policy.Settings.MergeBytes,
+		}
 		z.SetPolicy(policy)
-		for end := z.clock + 25*time.Second; z.clock < end; z.clock += 25 * time.Millisecond {
+		for end := z.clock + 40*time.Second; z.clock < end; z.clock += 25 * time.Millisecond {
 			for _, n := range z.ranges.Nodes() {
 				if n.ID%3 != 0 || n.ID > lastInRack {
 					stats := rangemap.NodeStats{CapacityBytes: 1 << 43}

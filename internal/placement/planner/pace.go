@@ -4,6 +4,14 @@ package planner
 // heartbeats and reports need the same lock. So the caller may interrupt it at the places that call
 // mayPause. No Range or task is held across such a call, since anything can change during it.
 
+// A round's steps are sent only when it ends, so a long one delays every move. It therefore takes
+// about nine slices at most. The three sources of reviews share slicesForReviews, and the later two
+// have one more each, so that reports cannot starve them.
+const (
+	slicesForReviews = 3
+	slicesForCopies  = 3
+)
+
 // A Pacer divides a round into slices.
 type Pacer interface {
 	// IsSliceOver is asked after each few microseconds of work.
@@ -18,11 +26,21 @@ func (p *Planner) mayPause() bool {
 		return false
 	}
 	p.pacer.Pause(p.takeSteps())
+	p.pauses++
 	if p.hasNewNodes() {
 		p.survey()
 	}
 	return true
 }
+
+// hasTime is false once the round has had so many slices. The caller then leaves its work undone.
+func (p *Planner) hasTime(slices int) bool {
+	p.wasCutShort = p.wasCutShort || p.pauses >= slices
+	return p.pauses < slices
+}
+
+// WasCutShort says that the last round ran out of time, so that the next should follow soon.
+func (p *Planner) WasCutShort() bool { return p.wasCutShort }
 
 // mayGoOn is mayPause for optional moves. It is false if an operator has paused the planner since.
 func (p *Planner) mayGoOn() bool { return !p.mayPause() || p.globalHold().Cause == "" }

@@ -78,7 +78,9 @@ func (z *zones) run(span time.Duration, pacer Pacer) {
 			}
 		}
 		if timer, isTimed := pacer.(*sliceTimer); isTimed {
-			timer.time(func() { z.PlanInSlices(z.clock, pacer) })
+			for rounds := 0; rounds == 0 || (rounds < 5 && z.WasCutShort()); rounds++ {
+				timer.time(func() { z.PlanInSlices(z.clock, pacer) })
+			}
 		} else {
 			z.PlanInSlices(z.clock, pacer)
 		}

@@ -102,6 +102,9 @@ type Planner struct {
 	steps []Step
 	// pacer is that of the current round, or nil.
 	pacer Pacer
+	// pauses counts those of the current round, and wasCutShort says that it left work undone.
+	pauses      int
+	wasCutShort bool
 }
 
 // New returns the planner for a term that the range map has just begun. The policy must have passed
@@ -153,6 +156,8 @@ func (p *Planner) Plan(now time.Duration) []Step { return p.PlanInSlices(now, ni
 // PlanInSlices is Plan with pauses. It returns only the steps that follow the last of them.
 func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 	p.pacer = pacer
+	p.pauses = 0
+	p.wasCutShort = false
 	elapsed := now - p.now
 	p.now = now
 	surveyed := now-p.surveyedAt >= surveyEvery || p.hasNewNodes()
@@ -229,9 +234,12 @@ func (p *Planner) globalHold() Reason {
 
 // reviewReported reviews the ranges that have reported since they were last reviewed.
 func (p *Planner) reviewReported() {
-	for _, id := range p.ranges.TakeChanged(maxReviews) {
-		p.review(id, true)
-		p.mayPause()
+	left := min(p.ranges.Backlog(), maxReviews)
+	for ; left > 0 && p.hasTime(slicesForReviews); left -= rangemap.PrefetchLen {
+		for _, id := range p.ranges.TakeChanged(min(left, rangemap.PrefetchLen)) {
+			p.review(id, true)
+			p.mayPause()
+		}
 	}
 }
 
@@ -243,9 +251,10 @@ func (p *Planner) reviewChangedNodes() {
 	// Passing over this many ranges counts as one review.
 	const passesPerReview = 8
 	left := maxReviews * passesPerReview
+	lastSlice := max(p.pauses, slicesForReviews) + 1
 	for _, n := range p.nodes.all {
 		n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
-		for n.unreviewed > 0 && left > 0 {
+		for n.unreviewed > 0 && left > 0 && p.hasTime(lastSlice) {
 			n.unreviewed--
 			r := p.ranges.RangeOn(n.Node, n.unreviewed)
 			if n.sharesReview && r.Replicas[0].Node != n.ID {
@@ -264,7 +273,8 @@ func (p *Planner) reviewChangedNodes() {
 // reviewDue reviews the tasks whose timers have run out, and then the ranges that have been small
 // for long enough to be merged.
 func (p *Planner) reviewDue() {
-	for range maxReviews {
+	lastSlice := max(p.pauses, slicesForReviews) + 1
+	for left := maxReviews; left > 0 && p.hasTime(lastSlice); left-- {
 		if id, ok := p.tasks.firstDue(p.now); ok {
 			p.review(id, false)
 		} else if id, ok := p.small.nextDue(p.now); ok {

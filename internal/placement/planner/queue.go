@@ -119,8 +119,12 @@ func (p *Planner) serveQueues() {
 			sources = p.ableToSend(sources)
 		}
 	}
+	lastSlice := p.pauses + slicesForCopies
 	// Copies compete for shared budgets, so they are started in order of urgency across all nodes.
 	for searches := 0; len(sources) > 0 && searches < maxSearches; {
+		if !p.hasTime(lastSlice) {
+			return
+		}
 		i := mostUrgentSource(sources)
 		served := slices.ContainsFunc(firstTasks(sources[i].copyQueue), func(t *task) bool {
 			searches++

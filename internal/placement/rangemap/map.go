@@ -208,7 +208,10 @@ func (m *Map) TakeChanged(limit int) []RangeID {
 	taken := make([]RangeID, min(limit, m.changed.len()))
 	for i := range taken {
 		taken[i] = m.changed.shift()
-		if at := m.slotOf[taken[i]]; at != 0 {
+	}
+	m.Prefetch(taken)
+	for _, id := range taken {
+		if at := m.slotOf[id]; at != 0 {
 			m.slot(at).queuedIn = 0
 		}
 	}
