@@ -49,6 +49,9 @@ func BenchmarkADeadRack(b *testing.B) {
 			SplitBytes: policy.Settings.SplitBytes, MergeBytes: policy.Settings.MergeBytes,
 		}
 		z.SetPolicy(policy)
+		for _, n := range z.nodes.all {
+			n.leaderSearchAt = time.Hour // All leaders are in one zone, and are to stay there.
+		}
 		for end := z.clock + 40*time.Second; z.clock < end; z.clock += 25 * time.Millisecond {
 			for _, n := range z.ranges.Nodes() {
 				if n.ID%3 != 0 || n.ID > lastInRack {

@@ -103,7 +103,7 @@ func (meddler) IsSliceOver() bool { return true }
 func (m meddler) Pause([]Step)    { m() }
 
 func TestEveryRangeOfADeadZoneIsWokenByOneChangeOfPolicy(t *testing.T) {
-	const ranges = 3 * wakeStride
+	const ranges = 12 * wakeStride
 	z := newZones(t, 9, ranges, "zone")
 	z.run(20*time.Second, nil)
 	z.endWaits()
@@ -115,7 +115,7 @@ func TestEveryRangeOfADeadZoneIsWokenByOneChangeOfPolicy(t *testing.T) {
 
 // During the pauses nodes join, ranges move to them, and the operator wakes all tasks again.
 func TestEveryRangeOfADeadZoneIsReviewedWhateverHappensInThePauses(t *testing.T) {
-	const ranges = 10 * wakeStride
+	const ranges = 40 * wakeStride
 	z := newZones(t, 9, ranges, "zone")
 	pauses := 0
 	pacer := meddler(func() {

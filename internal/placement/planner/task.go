@@ -174,7 +174,7 @@ func (tt *taskTable) firstDue(now time.Duration) (_ rangemap.RangeID, ok bool) {
 }
 
 // wakeStride is how many held tasks are made due at a time. That takes about 2 ms.
-const wakeStride = 2048
+const wakeStride = 512
 
 // waking is a pass over the held tasks that makes each of them due.
 type waking struct {
