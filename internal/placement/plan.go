@@ -103,12 +103,15 @@ type pacedRound struct {
 	leader     *Leader
 	ranges     *rangemap.Map
 	sliceBegan time.Duration
-	// rested is for how long it has paused.
+	// pauses counts those so far, and rested is their total time.
+	pauses   int
 	rested   time.Duration
 	commands []*Command
 }
 
 func (r *pacedRound) IsSliceOver() bool { return r.leader.now()-r.sliceBegan >= planSlice }
+
+func (r *pacedRound) SlicesUsed() int { return r.pauses }
 
 func (r *pacedRound) Pause(steps []planner.Step) {
 	r.add(steps)
@@ -121,6 +124,7 @@ func (r *pacedRound) Pause(steps []planner.Step) {
 	}
 	r.leader.ranges.mu.Lock()
 	r.sliceBegan = r.leader.now()
+	r.pauses++
 	r.rested += r.sliceBegan - pausedAt
 }
 

@@ -83,7 +83,7 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 
 func TestRemovedRulesOfSlicesAreCaught(t *testing.T) {
 	for _, c := range []struct{ name, file, old, new, says string }{
-		{"one stride wakes all", "task.go", "w.next = &task{wakeAt: t.wakeAt, id: t.id}",
+		{"one stride wakes all", "task.go", "w.next = new(t.wakeKey())",
 			"return false", "not every range has been woken"},
 		{"nodes that join in a pause", "pace.go", "if p.hasNewNodes() {", "if false {",
 			"nil pointer"},

@@ -4,9 +4,9 @@ package planner
 // heartbeats and reports need the same lock. So the caller may interrupt it at the places that call
 // mayPause. No Range or task is held across such a call, since anything can change during it.
 
-// A round's steps are sent only when it ends, so a long one delays every move. It therefore takes
-// about nine slices at most. The three sources of reviews share slicesForReviews, and the later two
-// have one more each, so that reports cannot starve them.
+// A round's steps are sent only when it ends, so a long one delays every move. So its reviews and
+// its searches for targets are cut short. The three sources of reviews share slicesForReviews, and
+// the later two have one more each, so that reports cannot starve them.
 const (
 	slicesForReviews = 3
 	slicesForCopies  = 3
@@ -18,6 +18,8 @@ type Pacer interface {
 	IsSliceOver() bool
 	// Pause takes the slice's steps. It may release the lock, and must have it again to return.
 	Pause(steps []Step)
+	// SlicesUsed counts those that the round has finished.
+	SlicesUsed() int
 }
 
 // mayPause reports whether it has paused.
@@ -26,17 +28,23 @@ func (p *Planner) mayPause() bool {
 		return false
 	}
 	p.pacer.Pause(p.takeSteps())
-	p.pauses++
 	if p.hasNewNodes() {
 		p.survey()
 	}
 	return true
 }
 
+func (p *Planner) slicesUsed() int {
+	if p.pacer == nil {
+		return 0
+	}
+	return p.pacer.SlicesUsed()
+}
+
 // hasTime is false once the round has had so many slices. The caller then leaves its work undone.
 func (p *Planner) hasTime(slices int) bool {
-	p.wasCutShort = p.wasCutShort || p.pauses >= slices
-	return p.pauses < slices
+	p.wasCutShort = p.wasCutShort || p.slicesUsed() >= slices
+	return p.slicesUsed() < slices
 }
 
 // WasCutShort says that the last round ran out of time, so that the next should follow soon.

@@ -100,6 +100,7 @@ func (z *zones) endWaits() {
 type meddler func()
 
 func (meddler) IsSliceOver() bool { return true }
+func (meddler) SlicesUsed() int   { return 0 }
 func (m meddler) Pause([]Step)    { m() }
 
 func TestEveryRangeOfADeadZoneIsWokenByOneChangeOfPolicy(t *testing.T) {
@@ -150,11 +151,15 @@ func TestEveryRangeOfADeadZoneIsReviewedWhateverHappensInThePauses(t *testing.T)
 type sliceTimer struct {
 	began                      time.Time
 	longestSlice, longestRound time.Duration
+	slices                     int
 }
+
+func (s *sliceTimer) SlicesUsed() int { return s.slices }
 
 func (s *sliceTimer) IsSliceOver() bool { return time.Since(s.began) >= 2*time.Millisecond }
 
 func (s *sliceTimer) Pause([]Step) {
+	s.slices++
 	s.longestSlice = max(s.longestSlice, time.Since(s.began))
 	s.began = time.Now()
 }
@@ -162,6 +167,7 @@ func (s *sliceTimer) Pause([]Step) {
 func (s *sliceTimer) time(round func()) {
 	began := time.Now()
 	s.began = began
+	s.slices = 0
 	round()
 	s.Pause(nil)
 	s.longestRound = max(s.longestRound, time.Since(began))
@@ -206,5 +212,35 @@ func TestANodeCountsAsSlowOnlyWhileFewAre(t *testing.T) {
 		if isSlow := z.Trouble(1).Cause == Slow; isSlow != counts {
 			t.Errorf("with %d slow nodes of 12, one counts as slow: %v", slowNodes, isSlow)
 		}
+	}
+}
+
+// sliceCounter pauses at every chance, and counts each pause as a slice.
+type sliceCounter int
+
+func (*sliceCounter) IsSliceOver() bool { return true }
+func (c *sliceCounter) SlicesUsed() int { return int(*c) }
+func (c *sliceCounter) Pause([]Step)    { *c++ }
+
+func TestARoundBesideADeadZoneIsShortAndLeavesNothingOut(t *testing.T) {
+	const ranges = 300
+	z := newZones(t, 9, ranges, "zone")
+	policy := z.Policy()
+	policy.Paused = true // Balancing takes slices of its own.
+	z.SetPolicy(policy)
+	cutShort := 0
+	for range 400 {
+		var pauses sliceCounter
+		moves := z.Progress().Moves
+		z.run(100*time.Millisecond, &pauses)
+		if int(pauses) > 9+moves {
+			t.Fatalf("a round had %d slices", pauses)
+		}
+		if z.WasCutShort() {
+			cutShort++
+		}
+	}
+	if waiting := z.Progress().Waiting; waiting != ranges || cutShort == 0 {
+		t.Errorf("%d ranges wait for the zone, after %d rounds were cut short", waiting, cutShort)
 	}
 }

@@ -102,8 +102,7 @@ type Planner struct {
 	steps []Step
 	// pacer is that of the current round, or nil.
 	pacer Pacer
-	// pauses counts those of the current round, and wasCutShort says that it left work undone.
-	pauses      int
+	// wasCutShort says that the latest round left work undone.
 	wasCutShort bool
 }
 
@@ -156,7 +155,6 @@ func (p *Planner) Plan(now time.Duration) []Step { return p.PlanInSlices(now, ni
 // PlanInSlices is Plan with pauses. It returns only the steps that follow the last of them.
 func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 	p.pacer = pacer
-	p.pauses = 0
 	p.wasCutShort = false
 	elapsed := now - p.now
 	p.now = now
@@ -251,7 +249,7 @@ func (p *Planner) reviewChangedNodes() {
 	// Passing over this many ranges counts as one review.
 	const passesPerReview = 8
 	left := maxReviews * passesPerReview
-	lastSlice := max(p.pauses, slicesForReviews) + 1
+	lastSlice := max(p.slicesUsed(), slicesForReviews) + 1
 	for _, n := range p.nodes.all {
 		n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
 		for n.unreviewed > 0 && left > 0 && p.hasTime(lastSlice) {
@@ -273,7 +271,7 @@ func (p *Planner) reviewChangedNodes() {
 // reviewDue reviews the tasks whose timers have run out, and then the ranges that have been small
 // for long enough to be merged.
 func (p *Planner) reviewDue() {
-	lastSlice := max(p.pauses, slicesForReviews) + 1
+	lastSlice := max(p.slicesUsed(), slicesForReviews) + 1
 	for left := maxReviews; left > 0 && p.hasTime(lastSlice); left-- {
 		if id, ok := p.tasks.firstDue(p.now); ok {
 			p.review(id, false)

@@ -119,7 +119,7 @@ func (p *Planner) serveQueues() {
 			sources = p.ableToSend(sources)
 		}
 	}
-	lastSlice := p.pauses + slicesForCopies
+	lastSlice := p.slicesUsed() + slicesForCopies
 	// Copies compete for shared budgets, so they are started in order of urgency across all nodes.
 	for searches := 0; len(sources) > 0 && searches < maxSearches; {
 		if !p.hasTime(lastSlice) {
