@@ -103,28 +103,48 @@ func (p Node) SameAs(q Node) bool {
 		slices.Equal(p.Evidence.Waiting, q.Evidence.Waiting)
 }
 
-// ReplicasOnWorse counts the replicas of the nodes that may be worse off than in an earlier
-// snapshot. That bounds the number of ranges whose earlier assessment has become too favourable.
+// ReplicasOnWorse bounds the number of ranges whose assessment against an earlier snapshot has
+// become too favourable. It counts the replicas of the nodes that are worse off. A link that has
+// failed matters only to the ranges on both of its ends, so it is enough to count one end.
 func (nodes Nodes) ReplicasOnWorse(earlier Nodes) (replicas int) {
+	isWorse := map[rangemap.NodeID]bool{}
 	for id, now := range nodes {
-		if then := earlier[id]; !now.SameAs(then) && !now.isNoWorseThan(then) {
+		isWorse[id] = now.isWorseThan(earlier[id])
+	}
+	deaf := map[rangemap.NodeID]bool{}
+	unheard := map[rangemap.NodeID]bool{}
+	for id, now := range nodes {
+		if isWorse[id] {
 			replicas += now.Replicas
+		} else if now.reporting() {
+			for _, each := range now.Evidence.Unheard {
+				if peer := rangemap.NodeID(each); !earlier[id].cannotHear(peer) && !isWorse[peer] {
+					deaf[id] = true
+					unheard[peer] = true
+				}
+			}
 		}
+	}
+	return replicas + min(nodes.replicasOn(deaf), nodes.replicasOn(unheard))
+}
+
+func (nodes Nodes) replicasOn(some map[rangemap.NodeID]bool) (replicas int) {
+	for id := range some {
+		replicas += nodes[id].Replicas
 	}
 	return replicas
 }
 
-func (p Node) isNoWorseThan(then Node) bool {
-	if !then.reporting() {
-		return !IsAway(p.State) && p.reporting() &&
-			len(p.Evidence.Unheard)+len(p.Evidence.Waiting) == 0
+// isWorseThan leaves out the node's links.
+func (p Node) isWorseThan(then Node) bool {
+	if p.State != then.State && IsAway(p.State) {
+		return true
 	}
-	isSubset := func(some, all []uint64) bool {
-		return !slices.ContainsFunc(some, func(id uint64) bool { return !has(all, id) })
+	if !p.reporting() {
+		return then.reporting()
 	}
-	return p.reporting() && !IsAway(p.State) &&
-		isSubset(p.Evidence.Unheard, then.Evidence.Unheard) &&
-		isSubset(p.Evidence.Waiting, then.Evidence.Waiting)
+	return len(p.Evidence.Waiting) > 0 &&
+		(!then.reporting() || !slices.Equal(p.Evidence.Waiting, then.Evidence.Waiting))
 }
 
 // NodesOf takes a snapshot of every storage node. Call it only from within Leader.Inspect.

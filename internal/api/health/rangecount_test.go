@@ -57,3 +57,17 @@ func TestASlowCountDelaysNobodyAndClaimsNothingOutOfDate(t *testing.T) {
 		time.Sleep(countTime)
 	})
 }
+
+func TestANodeThatNobodyHearsPutsOnlyItsOwnRangesInDoubt(t *testing.T) {
+	const replicas = 24_000
+	snapshot := func(unheard ...uint64) availability.Nodes {
+		node := availability.Node{
+			State: availability.Up, Replicas: replicas,
+			Evidence: placement.Evidence{Serving: &pdext.Serving{Unheard: unheard}},
+		}
+		return availability.Nodes{1: node, 2: node, 3: node, 4: node}
+	}
+	if got := snapshot(4).ReplicasOnWorse(snapshot()); got != replicas {
+		t.Errorf("%d ranges are in doubt, want %d", got, replicas)
+	}
+}
