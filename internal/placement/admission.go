@@ -22,7 +22,7 @@ const (
 
 // NodesRefuseClientGo is what the storage nodes are told at each heartbeat.
 func (l *Leader) NodesRefuseClientGo() (refuse bool, _ error) {
-	err := l.withMap(func(*rangemap.Map) error {
+	err := l.besideLookups(func(*rangemap.Map) error {
 		refuse = l.FormatLevel() >= refusalLevel && !l.planner.Policy().Settings.AdmitClientGo
 		return nil
 	})
@@ -36,7 +36,7 @@ func (l *Leader) RefusesClientGo() (bool, error) {
 	if err != nil || !refuses {
 		return false, err
 	}
-	err = l.withMap(func(*rangemap.Map) error {
+	err = l.besideLookups(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
 			isTiKV := node.Record.Incarnations.Incarnation.Run == 0
 			refuses = refuses && (!isTiKV || node.Record.Gone())

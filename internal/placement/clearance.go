@@ -97,7 +97,7 @@ func (l *Leader) searchedSpans(
 	caller trust.Caller, report pdext.LockReport,
 ) (spans []span, unmatched []uint64, err error) {
 	id := rangemap.NodeID(report.Node)
-	err = l.withMap(func(m *rangemap.Map) error {
+	err = l.besideLookups(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
 			return registry.NoSuchNode(id)

@@ -48,7 +48,7 @@ func (l *Leader) checkReadsActiveLevel(id rangemap.NodeID, maxLevel int) error {
 func (l *Leader) takeFormatLevel(
 	id rangemap.NodeID, run uint64, maxLevel int, leftovers pdext.Leftovers,
 ) error {
-	return l.withMap(func(*rangemap.Map) error {
+	return l.besideLookups(func(*rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil || run == 0 {
 			return nil

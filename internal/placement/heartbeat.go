@@ -18,7 +18,7 @@ func (l *Leader) Heartbeat(
 	ctx context.Context, h pdext.Heartbeat, fresh bool,
 ) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
 	id := h.From()
-	err = l.withMap(func(*rangemap.Map) (err error) {
+	err = l.besideLookups(func(*rangemap.Map) (err error) {
 		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
 		return err
 	})

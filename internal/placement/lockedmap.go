@@ -30,21 +30,10 @@ type lockedMap struct {
 // members and to a file in dir. The syncer borrows the map and the lock.
 func newSyncedMap(m Member, dialer port.Dialer, dir string) (*lockedMap, *routesyncer.Syncer) {
 	locked := &lockedMap{ranges: rangemap.New()}
-	syncer := routesyncer.New(locked.ranges, locked, dialer, dir, m.Group)
+	syncer := routesyncer.New(locked.ranges, &locked.mu, dialer, dir, m.Group)
+	syncer.ExcludeLookupsWith(&locked.routesMu)
 	locked.onRouteChange = syncer.RoutesChanged
 	return locked, syncer
-}
-
-// Lock takes the map lock, and keeps lookups out.
-func (m *lockedMap) Lock() {
-	m.mu.Lock()
-	m.routesMu.Lock()
-}
-
-// Unlock undoes Lock.
-func (m *lockedMap) Unlock() {
-	m.routesMu.Unlock()
-	m.mu.Unlock()
 }
 
 // besideLookups is with for a use that changes nothing which readRoutes may read.
@@ -65,8 +54,10 @@ func (m *lockedMap) readRoutes(read func(*rangemap.Map)) {
 // with calls use with the map locked. Route lookups and reports wait meanwhile, so use must not
 // block, and must return within a few milliseconds.
 func (m *lockedMap) with(use func(*rangemap.Map)) {
-	m.Lock()
-	defer m.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.routesMu.Lock()
+	defer m.routesMu.Unlock()
 	before := m.ranges.Stamp()
 	use(m.ranges)
 	if m.ranges.Stamp() != before {

@@ -54,7 +54,7 @@ func (l *Leader) Notarize(
 ) (notary.Answer, error) {
 	caller := trust.CallerFrom(ctx)
 	own := l.seats.of(id).Seats
-	err := l.withMap(func(*rangemap.Map) error {
+	err := l.besideLookups(func(*rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
 			return registry.NoSuchNode(id)

@@ -107,7 +107,7 @@ func (t *seatTable) exchange(
 func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Seating, err error) {
 	l.seats.noteConsent(id, consent)
 	assignment := l.seats.of(id).Assignment
-	err = l.withMap(func(*rangemap.Map) error {
+	err = l.besideLookups(func(*rangemap.Map) error {
 		if !l.hasSeats(l.nodes[id]) {
 			return nil
 		}
@@ -157,7 +157,7 @@ func (l *Leader) seatsLoop() {
 // given up or granted an incarnation meanwhile.
 func (l *Leader) reviewSeats(isSettled bool) (hasChanged bool, _ error) {
 	review := seats.Review{Generation: l.fence.Generation, IsSettled: isSettled}
-	err := l.withMap(func(m *rangemap.Map) error {
+	err := l.besideLookups(func(m *rangemap.Map) error {
 		for _, n := range m.Nodes() {
 			if l.hasSeats(l.nodes[n.ID]) {
 				review.Nodes = append(review.Nodes, l.asNotary(n))

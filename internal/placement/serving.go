@@ -72,7 +72,7 @@ type heardServing struct {
 // takeServing takes the lists of a heartbeat that Heartbeat has accepted. Lists that have not
 // changed are sent as just their digest.
 func (l *Leader) takeServing(id rangemap.NodeID, lists *pdext.Serving, digest uint64) error {
-	return l.withMap(func(m *rangemap.Map) error {
+	return l.besideLookups(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
 			return registry.NoSuchNode(id)

@@ -140,51 +140,70 @@ func (s *Session) Next() (Message, error) {
 func (l *Leader) absorbReports() {
 	const (
 		burst            = time.Millisecond
-		restInFlood      = 8 * time.Millisecond
+		restInFlood      = 3 * time.Millisecond
 		restForFollowers = 20 * time.Millisecond
 		usualRest        = time.Millisecond
 	)
 	var worked time.Duration
-	rest := restInFlood
-	followersLag := false
 	for {
-		if worked >= burst {
-			worked = 0
-			if followersLag {
-				time.Sleep(restForFollowers)
-			} else if l.member.Busy() {
-				time.Sleep(rest)
-			}
-		}
+		var first *Session
 		select {
-		case s := <-l.reporting:
-			began := time.Now()
-			s.inbox.empty(func(reports []rangemap.Range) {
-				l.ranges.with(func(m *rangemap.Map) {
-					claims := &l.corroboration.claims
-					claims.isBatching = l.isFlooded()
-					m.PrefetchReports(reports)
-					for i := range reports {
-						l.absorb(m, &reports[i], s)
-					}
-					if !claims.isBatching {
-						claims.sendQuestions()
-					}
-					followersLag = l.routes.FollowersLag()
-					rest = restInFlood
-					if m.AllFresh() {
-						rest = usualRest
-					}
-				})
-				l.reported.Add(uint64(len(reports)))
-			})
-			worked += time.Since(began)
+		case first = <-l.reporting:
 		case <-l.ctx.Done():
 			return
 		}
-		// Let the goroutines that are queued on this processor run before the next batch.
+		readyAt := time.Now()
+		// Let the goroutines that are queued on this processor run first.
 		runtime.Gosched()
+		var followersLag, allFresh bool
+		l.ranges.with(func(m *rangemap.Map) {
+			worked += l.absorbTurn(m, first, time.Since(readyAt))
+			followersLag = l.routes.FollowersLag()
+			allFresh = m.AllFresh()
+		})
+		if worked < burst {
+			continue
+		}
+		worked = 0
+		switch {
+		case followersLag:
+			time.Sleep(restForFollowers)
+		case !l.member.Busy():
+			// The timestamps have processors to spare.
+		case allFresh:
+			time.Sleep(usualRest)
+		default:
+			time.Sleep(restInFlood)
+		}
 	}
+}
+
+// absorbTurn empties one inbox, and then others for as long as the caller has waited for the
+// processor and the lock. So reports keep their share however many others queue for those. It
+// returns the time that it took.
+func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) time.Duration {
+	const longestTurn = 10 * time.Millisecond
+	began := time.Now()
+	claims := &l.corroboration.claims
+	claims.isBatching = l.isFlooded()
+	for {
+		s.inbox.empty(func(reports []rangemap.Range) {
+			m.PrefetchReports(reports)
+			for i := range reports {
+				l.absorb(m, &reports[i], s)
+			}
+			l.reported.Add(uint64(len(reports)))
+		})
+		isOver := time.Since(began) >= min(waited, longestTurn)
+		if isOver || len(l.reporting) == 0 || l.routes.FollowersLag() {
+			break
+		}
+		s = <-l.reporting // Nobody else takes from it.
+	}
+	if !claims.isBatching {
+		claims.sendQuestions()
+	}
+	return time.Since(began)
 }
 
 // isFlooded says that many streams have reports waiting.

@@ -46,7 +46,7 @@ func (l *Leader) loadStamps(records map[string][]byte) error {
 func (l *Leader) logStamps() error {
 	var stamps registry.Stamps
 	gone := 0
-	err := l.withMap(func(*rangemap.Map) error {
+	err := l.besideLookups(func(*rangemap.Map) error {
 		for id, node := range l.nodes {
 			if node.Record.Gone() {
 				gone++

@@ -134,12 +134,11 @@ func (s *Syncer) saveLoop(ctx context.Context, f *routeFile) {
 		if ctx.Err() != nil || (!changed && f.file != nil) {
 			continue
 		}
-		var now routesync.Head
-		var bloated bool
-		s.withMap(func(m *rangemap.Map) {
-			now = routesync.Head{Next: s.copy.End(), Last: true, Coverage: s.copy.Coverage()}
-			bloated = m.Stamp()-f.writtenAt.Stamp > rangemap.Stamp(2*m.Len()+rewriteSlack)
-		})
+		s.mu.Lock()
+		m := s.copy.Map
+		now := routesync.Head{Next: s.copy.End(), Last: true, Coverage: s.copy.Coverage()}
+		bloated := m.Stamp()-f.writtenAt.Stamp > rangemap.Stamp(2*m.Len()+rewriteSlack)
+		s.mu.Unlock()
 		var err error
 		switch {
 		case time.Since(failedAt) < saveAgainAfter:

@@ -35,13 +35,36 @@ func FuzzPullAndItsAnswer(f *testing.F) {
 		m.group.ClusterID = 7
 		m.peers[p.addr] = p
 		m.client.Transport = answering(answer)
-		if page, err := m.pull(t.Context(), p, routesync.Cursor{}, new(bytes.Buffer)); err == nil {
-			m.learn(page)
-		}
+		_ = m.pull(t.Context(), p, routesync.Cursor{}, true, new(bytes.Buffer),
+			func(page []byte) error {
+				_, err := m.learn(page)
+				return err
+			})
 		m.ServeHTTP(httptest.NewRecorder(),
 			httptest.NewRequestWithContext(ended, http.MethodPost, Path, bytes.NewReader(request)))
 		if m.saved != nil {
 			t.Fatal("a peer's word made this member believe that it has saved routes")
 		}
 	})
+}
+
+// Half a page could pass for a whole one, whose cursor would then skip the routes that it lacks.
+func TestOnlyWholePagesOfAnAnswerAreTaken(t *testing.T) {
+	const whole = "\x00\x00\x00\x02ab\x00\x00\x00\x02cd"
+	const each = len(whole) / 2
+	for end := range len(whole) + 1 {
+		answer := &http.Response{
+			Header: http.Header{pagesHeader: {"1"}},
+			Body:   io.NopCloser(bytes.NewBufferString(whole[:end])),
+		}
+		var taken string
+		err := readAnswer(answer, new(bytes.Buffer), func(page []byte) error {
+			taken += string(page)
+			return nil
+		})
+		isWhole := end > 0 && end%each == 0
+		if taken != "abcd"[:end/each*2] || (err == nil) != isWhole {
+			t.Errorf("of the first %d bytes it took %q, and returned %v", end, taken, err)
+		}
+	}
 }

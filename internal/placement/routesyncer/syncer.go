@@ -50,6 +50,8 @@ type Syncer struct {
 	dir          string
 	currentGroup func() Group
 
+	// lookups is held as well as mu while routes change. See ExcludeLookupsWith.
+	lookups sync.Locker
 	// mu is the range map's lock, which package placement owns. It guards every field below.
 	mu   sync.Locker
 	copy *routesync.Copy
@@ -86,11 +88,16 @@ func New(
 		dir:          dir,
 		currentGroup: currentGroup,
 		mu:           mu,
+		lookups:      new(sync.Mutex),
 		copy:         routesync.NewCopy(ranges, rand.Uint64()),
 		peers:        map[string]*peer{},
 		groupChanged: make(chan struct{}),
 	}
 }
+
+// ExcludeLookupsWith names a second lock, for a map that is also read without the first. It is taken
+// after that one, and only to change routes. Call this before Run.
+func (s *Syncer) ExcludeLookupsWith(lock sync.Locker) { s.lookups = lock }
 
 // Run loads the routes from disk, and then saves them and follows the other members until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
@@ -151,10 +158,12 @@ func (s *Syncer) followGroup(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 }
 
-// withMap calls use with the lock held, and wakes the waiters if there is then more to export.
+// withMap calls use with both locks held, and wakes the waiters if there is more to export.
 func (s *Syncer) withMap(use func(*rangemap.Map)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.lookups.Lock()
+	defer s.lookups.Unlock()
 	before := s.copy.End()
 	use(s.copy.Map)
 	if s.copy.End() != before {

@@ -22,7 +22,7 @@ const (
 	commitPause = 10 * time.Millisecond
 	// The followers lag if they have over maxLead changes to pull, which takes them half a second,
 	// or if a watermark has waited for lateWatermark while they have over a page to pull.
-	maxLead       = 32 << 10
+	maxLead       = 64 << 10
 	pageOfChanges = 512
 	lateWatermark = 100 * time.Millisecond
 )
@@ -39,18 +39,33 @@ type Term struct {
 	isUpToDate atomic.Bool
 	allowed    atomic.Uint64
 
-	// The range map's lock guards the rest.
-	core *routesync.Term
+	// isChecking says that a lookup waits for the lock, to see whether isUpToDate can be set.
+	isChecking atomic.Bool
+
+	// Hundreds of lookups can wait for one watermark. If each took the map's lock whenever a route
+	// changed, reports would get one turn in hundreds. So they wait under a lock of their own,
+	// which guards the next two fields.
+	waitMu sync.Mutex
 	// wanted is the latest change of route for which an answer has waited.
 	wanted rangemap.Stamp
+	// allowedMore is closed, and replaced, when allowed rises.
+	allowedMore chan struct{}
+	// wantedMore wakes Run. It holds one signal at most.
+	wantedMore chan struct{}
+
+	// The range map's lock guards the rest.
+	core *routesync.Term
 	// proposedAt is since when a watermark has been on its way to the log, or zero.
 	proposedAt time.Time
 }
 
 // Lead begins a term, given the log's last watermark and purge. The caller must Run it.
 func (s *Syncer) Lead(fence leadership.Fence, logged routesync.Watermark, p routesync.Purge) *Term {
-	t := &Term{syncer: s, opened: make(chan struct{}), gathered: make(chan struct{})}
-	s.update(func() { t.core = s.copy.Lead(fence, logged, p) })
+	t := &Term{
+		syncer: s, opened: make(chan struct{}), gathered: make(chan struct{}),
+		allowedMore: make(chan struct{}), wantedMore: make(chan struct{}, 1),
+	}
+	s.withMap(func(*rangemap.Map) { t.core = s.copy.Lead(fence, logged, p) })
 	return t
 }
 
@@ -63,11 +78,13 @@ func (t *Term) Run(ctx context.Context, commit func(routesync.Watermark) error) 
 	defer gathering.Wait()
 	gathering.Go(func() { t.catchUp(ctx) })
 	gathering.Go(func() { t.awaitGathered(ctx) })
-	due := func() bool { return !t.core.Allows(t.wanted) || t.core.WatermarkIsOutdated() }
 	for ctx.Err() == nil {
-		// Reports that change no route can bring the leader up to date, but they wake no waiter. So
-		// the condition is also checked once a second.
-		if !s.awaitFor(ctx, time.Second, due) {
+		if !t.needsWatermark() {
+			select {
+			case <-t.wantedMore:
+			case <-time.After(retryEvery): // The watermark may have become outdated.
+			case <-ctx.Done():
+			}
 			continue
 		}
 		var next routesync.Watermark
@@ -84,9 +101,28 @@ func (t *Term) Run(ctx context.Context, commit func(routesync.Watermark) error) 
 				t.core.Committed(next)
 				t.proposedAt = time.Time{}
 			})
+			t.allow(next.Positions[0].Stamp)
 		}
 		machine.Sleep(ctx, commitPause)
 	}
+}
+
+func (t *Term) needsWatermark() bool {
+	t.waitMu.Lock()
+	wanted := t.wanted
+	t.waitMu.Unlock()
+	t.syncer.mu.Lock()
+	defer t.syncer.mu.Unlock()
+	return !t.core.Allows(wanted) || t.core.WatermarkIsOutdated()
+}
+
+// allow takes this leader's own position in a watermark that the log now holds.
+func (t *Term) allow(stamp rangemap.Stamp) {
+	t.waitMu.Lock()
+	defer t.waitMu.Unlock()
+	t.allowed.Store(uint64(stamp))
+	close(t.allowedMore)
+	t.allowedMore = make(chan struct{})
 }
 
 // catchUp pulls from the other members at full speed, until the leader is up to date or waiting is
@@ -103,6 +139,7 @@ func (t *Term) catchUp(ctx context.Context) {
 			"so lookups of a range will fail until that range has reported to this leader")
 	}
 	if ctx.Err() == nil {
+		t.UpToDate() // The lookups that have waited read what this stores.
 		close(t.opened)
 	}
 }
@@ -128,7 +165,11 @@ func (t *Term) Open(ctx context.Context) (upToDate bool, err error) {
 	case <-ctx.Done():
 		return false, context.Cause(ctx)
 	}
-	return t.UpToDate(), nil
+	if !t.isUpToDate.Load() && t.isChecking.CompareAndSwap(false, true) {
+		defer t.isChecking.Store(false)
+		return t.UpToDate(), nil
+	}
+	return t.isUpToDate.Load(), nil
 }
 
 // UpToDate says whether the map has every route that an earlier leader gave out.
@@ -152,16 +193,24 @@ func (t *Term) AwaitAllowed(ctx context.Context, stamp rangemap.Stamp) error {
 	if t.IsKnownAllowed(stamp) {
 		return nil
 	}
-	return t.syncer.await(ctx, func() bool {
-		if stamp > t.wanted {
-			t.wanted = stamp
-			t.syncer.broadcast()
+	for {
+		t.waitMu.Lock()
+		t.wanted = max(t.wanted, stamp)
+		allowedMore := t.allowedMore
+		t.waitMu.Unlock()
+		if t.IsKnownAllowed(stamp) {
+			return nil
 		}
-		if t.core.Allows(stamp) {
-			t.allowed.Store(max(t.allowed.Load(), uint64(stamp)))
+		select {
+		case t.wantedMore <- struct{}{}:
+		default: // A signal is pending already.
 		}
-		return t.IsKnownAllowed(stamp)
-	})
+		select {
+		case <-allowedMore:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // Purge has every member forget the routes that overlap [start, end). Calls must not overlap.
@@ -172,6 +221,6 @@ func (t *Term) Purge(start, end []byte, commit func(routesync.Purge) error) erro
 	if err := commit(purge); err != nil {
 		return err
 	}
-	s.update(func() { s.copy.Apply(purge) })
+	s.withMap(func(*rangemap.Map) { s.copy.Apply(purge) })
 	return nil
 }

@@ -15,10 +15,11 @@ import (
 // leadBehind returns the term of a leader that lacks routes, and one of its two peers.
 func leadBehind() (*Term, *peer) {
 	s := &Syncer{
-		mu:    new(sync.Mutex),
-		copy:  routesync.NewCopy(rangemap.New(), 1),
-		group: Group{Self: "a", Votes: map[string]bool{"a": true, "b": true, "c": true}},
-		peers: map[string]*peer{"b": {}, "c": {}},
+		mu:      new(sync.Mutex),
+		lookups: new(sync.Mutex),
+		copy:    routesync.NewCopy(rangemap.New(), 1),
+		group:   Group{Self: "a", Votes: map[string]bool{"a": true, "b": true, "c": true}},
+		peers:   map[string]*peer{"b": {}, "c": {}},
 	}
 	earlier := routesync.Position{Fence: leadership.Fence{Generation: 1, Term: 1}, Stamp: 1}
 	logged := routesync.Watermark{Positions: []routesync.Position{earlier}}
@@ -64,4 +65,36 @@ func TestALeaderNoticesThatItOutrunsItsFollowers(t *testing.T) {
 	expect("while lookups wait", true)
 	b.pulled.Stamp = 2 * maxLead
 	expect("with one caught up", false)
+}
+
+type countingLock struct {
+	sync.Mutex
+	taken int
+}
+
+func (l *countingLock) Lock() {
+	l.Mutex.Lock()
+	l.taken++
+}
+
+func TestLookupsThatWaitForAWatermarkLeaveTheLockToReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const changes = 10
+		term, _ := leadBehind()
+		lock := new(countingLock)
+		term.syncer.mu = lock
+		var lookups sync.WaitGroup
+		for range 500 {
+			lookups.Go(func() { _ = term.AwaitAllowed(t.Context(), 1) })
+		}
+		for range changes {
+			synctest.Wait()
+			term.syncer.update(func() {})
+		}
+		term.allow(1)
+		lookups.Wait()
+		if lock.taken != changes {
+			t.Errorf("the lock was taken %d times for %d changes", lock.taken, changes)
+		}
+	})
 }
