@@ -7,12 +7,17 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-func TestRemovedGuardsAgainstFloodsAreCaught(t *testing.T) {
+func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 	for test, m := range map[string]mutant.Mutant{
 		"TestARefusedLookupAsksForItsRange": {
 			File: "internal/placement/wanted.go",
 			Old:  "Wanted: wanted", New: "Wanted: wanted[1:]",
 			Says: "wanted ranges",
+		},
+		"TestTheFirstRangeDoesNotReturnAfterAPurgeAndAnElection": {
+			File: "internal/placement/leader.go",
+			Old:  "m.Len() == 0 && isNewCluster", New: "m.Len() == 0 && (isNewCluster || true)",
+			Says: "routes: got 1",
 		},
 		"TestDigestsWaitWhileRoutesComeIn": {
 			File: "internal/placement/routesyncer/warmup.go",

@@ -240,7 +240,7 @@ func TestARoundBesideADeadZoneIsShortAndLeavesNothingOut(t *testing.T) {
 			cutShort++
 		}
 	}
-	if waiting := z.Progress().Waiting; waiting != ranges || cutShort == 0 {
-		t.Errorf("%d ranges wait for the zone, after %d rounds were cut short", waiting, cutShort)
+	if degraded := z.Progress().Degraded; degraded != ranges || cutShort == 0 {
+		t.Errorf("%d ranges are degraded, after %d rounds were cut short", degraded, cutShort)
 	}
 }

@@ -95,8 +95,8 @@ func New(
 	}
 }
 
-// ExcludeLookupsWith names a second lock, for a map that is also read without the first. It is taken
-// after that one, and only to change routes. Call this before Run.
+// ExcludeLookupsWith names a second lock, for a map that is also read without the first. It is
+// taken after that one, and only to change routes. Call this before Run.
 func (s *Syncer) ExcludeLookupsWith(lock sync.Locker) { s.lookups = lock }
 
 // Run loads the routes from disk, and then saves them and follows the other members until ctx ends.
