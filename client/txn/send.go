@@ -272,9 +272,6 @@ type backoff struct{ pause time.Duration }
 
 func (b *backoff) wait(ctx context.Context) error {
 	b.pause = min(max(2*b.pause, minPause), maxPause)
-	select {
-	case <-time.After(b.pause/2 + rand.N(b.pause/2)):
-	case <-ctx.Done():
-	}
+	sleep(ctx, b.pause/2+rand.N(b.pause/2))
 	return ctx.Err()
 }

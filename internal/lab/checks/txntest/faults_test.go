@@ -332,3 +332,34 @@ func TestTransactionsOutliveTheLeaderOfTheirRange(t *testing.T) {
 		n.Thaw()
 	}
 }
+
+func TestACallFindsASuccessorThatItsRouteDoesNotName(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 5, Racks: 5, Ranges: 1})
+	ctx := labtest.Context(t)
+	labtest.Must(t, second(operate(t, c, "pause")))
+	db := labtest.DB(t, c)
+	key := []byte("a")
+	labtest.Must(t, db.Put(ctx, key, []byte("before")))
+	old := routeOf(t, c, key)
+	followers := old.Replicas[1:]
+	for node := uint64(1); node <= 5; node++ {
+		if slices.ContainsFunc(old.Replicas, isOn(node)) {
+			continue
+		}
+		from := followers[0].Node
+		followers = followers[1:]
+		labtest.Await(t, func() error {
+			if !slices.ContainsFunc(routeOf(t, c, key).Replicas, isOn(from)) {
+				return nil
+			}
+			said, _ := operate(t, c, "range", "move", fmt.Sprint(old.Range),
+				"--from", fmt.Sprint(from), "--to", fmt.Sprint(node))
+			return fmt.Errorf("node %d still has its replica: %s", from, said)
+		})
+	}
+	nodeOf(c, old.Replicas[0])[0].Freeze()
+	// After 10 s, the connection's keepalive would end the call too.
+	beforeKeepalive, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	labtest.Must(t, db.Put(beforeKeepalive, key, []byte("after")))
+}
