@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // Any member or relay answers a lookup of a route. It passes the lookup to the leader, and holds it
@@ -224,13 +222,15 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 					order = append(order, addr)
 				}
 			}
-			if errors.Is(result.err, fastlane.ErrBusy) {
+			if isLeadersRefusal(result.err) {
 				// Every way ends at the same leader, and the first is the cheapest for it.
-				pause = fastlane.RetryAfter
 				r.detours.noteRefusal()
 				if result.addr == r.lookupOrder.namedLeader() {
 					turn = max(slices.Index(order, result.addr), 0)
 				}
+				pause = pauseAfterRefusal(pause, result.err)
+				next.Reset(r.retryBeat.until(pause))
+				continue
 			}
 			next.Reset(jitter(pause))
 			pause = nextPause(pause)

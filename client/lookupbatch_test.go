@@ -18,6 +18,7 @@ type slowLeader struct {
 	// The frames up to refusals are refused.
 	refusals                       uint64
 	frames, keys, cancelled, calls atomic.Uint64
+	lacksRoutes                    atomic.Bool
 }
 
 func (l *slowLeader) Backlog() time.Duration { return l.backlog }
@@ -35,6 +36,10 @@ func (l *slowLeader) LookUp(ctx context.Context, keys []byte) (routes []byte, _ 
 	}
 	for key := range fastlane.Keys(keys) {
 		l.keys.Add(1)
+		if l.lacksRoutes.Load() {
+			routes = append(routes, fastlane.NoRoute)
+			continue
+		}
 		routes = fastlane.AppendRoute(routes, 1, frame, 1, key[:1], []byte{key[0] + 1}, 1)
 		routes = fastlane.AppendReplica(routes, 2, 3, "node:1")
 	}
@@ -123,5 +128,31 @@ func FuzzAnswerToALookup(f *testing.F) {
 		if r.fromCache(key) != routes[0] || (routes[0] == nil && r.routes.entries.Len() > 0) {
 			t.Fatalf("%+v is not the route to %q", routes[0], key)
 		}
+	})
+}
+
+func TestLookupsOfUnreportedKeysShareOneFrameASecond(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{wait: time.Millisecond}
+		leader.lacksRoutes.Store(true)
+		r := leader.router()
+		var callers sync.WaitGroup
+		for i := range byte(50) {
+			callers.Go(func() {
+				if _, err := r.Locate(t.Context(), []byte{i}); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(37 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		before := leader.frames.Load()
+		time.Sleep(10 * time.Second)
+		// The first key of each round may leave before the others have joined it.
+		if frames := leader.frames.Load() - before; frames > 20 || leader.calls.Load() > 0 {
+			t.Errorf("10 s took %d frames, and %d calls to followers", frames, leader.calls.Load())
+		}
+		leader.lacksRoutes.Store(false)
+		callers.Wait()
 	})
 }
