@@ -77,3 +77,8 @@ func (w *Watcher) hearsEnoughDirectly() bool {
 	defer w.mu.Unlock()
 	return !lacksSecond && w.tally.areEnoughAt(w.direct)
 }
+
+// mayPutOffDials is true in a gateway whose second word is fresh.
+func (w *Watcher) mayPutOffDials() bool {
+	return w.screen.home.Line != nil && !w.awaitsFirstWord() && !w.isDue()
+}

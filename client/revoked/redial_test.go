@@ -98,3 +98,41 @@ func TestListedAddressesDelayRelaysOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayThatLosesTheMembersOpensFewConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reachable, cutOff := context.WithCancel(t.Context())
+		var toMembers, toRelays atomic.Int64
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "relay:1" {
+				toRelays.Add(1)
+				return nil, net.ErrClosed
+			}
+			if reachable.Err() != nil {
+				toMembers.Add(1)
+				return nil, net.ErrClosed
+			}
+			conn, err := dialNamed(ctx, addr, 1, `{"cluster": "1"}`)
+			context.AfterFunc(reachable, func() { conn.(*tls.Conn).NetConn().Close() })
+			return conn, err
+		}
+		home := Home{
+			Cluster: func() uint64 { return 1 }, Tunnel: dial,
+			Line:   func(string) Line { return Line{} },
+			Relays: func() []string { return []string{"relay:1"} },
+		}
+		tally := NewTally(Seeds{Addrs: []string{"a:1", "b:1"}}, func(_, _ []string) {})
+		Watch(t.Context(), tally, home, dial, true)
+		time.Sleep(2 * time.Second)
+		cutOff()
+		time.Sleep(2 * time.Second)
+		if toRelays.Load() > 0 {
+			t.Error("it has turned to a relay within 2 s")
+		}
+		time.Sleep(time.Minute)
+		if toRelays.Load() == 0 || toMembers.Load() > 24 {
+			t.Errorf("it has dialled a relay %d times, and members %d", toRelays.Load(),
+				toMembers.Load())
+		}
+	})
+}

@@ -24,6 +24,9 @@ const (
 	// After a hint, the pause between polls through a tunnel grows fourfold from retryPause up to
 	// maxTunnelPause. The later polls are for a second name, and for a key that changes late.
 	maxTunnelPause = 4 * time.Minute
+	// A process that has lately heard the members waits for half to all of relayGrace before it
+	// turns to the relays. After a moment's congestion, a fleet's handshakes would prolong that.
+	relayGrace = 8 * time.Second
 )
 
 // PollThrough asks the member to which a relay's tunnel leads. It fails unless a member has given
@@ -80,9 +83,12 @@ func (w *Watcher) NeedsTunnels() bool {
 // followRelays runs followRelay for each relay, for as long as tunnels are needed.
 func (w *Watcher) followRelays() {
 	following := map[string]context.CancelFunc{}
+	var graceEnds time.Time
 	for sleep(w.life, retryPause) {
 		var relays []string
-		if w.NeedsTunnels() {
+		if !w.NeedsTunnels() {
+			graceEnds = time.Now().Add(jitter(relayGrace))
+		} else if time.Now().After(graceEnds) {
 			w.mu.Lock()
 			relays = slices.Collect(maps.Keys(w.relays))
 			w.mu.Unlock()
