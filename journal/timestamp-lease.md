@@ -143,5 +143,5 @@ The worst run with jitter rose from 260 to 275 ms. With all three changes, six r
 A failure within a round trip of an era's entry, or while another member of three has just restarted, costs an election and a jump to the ceiling.
 An era stops timestamps for about a round trip, and for as much longer as the leader's disk is slower than its followers', up to 0.1 s.
 
-Since [the rule of doubt](doubt.md), the simulator has run about 54,000 fresh seeds of all its storms, of the 100,000 that were planned, with no violation.
+Since [the rule of doubt](doubt.md), the simulator has run about 68,000 fresh seeds of all its storms, of the 100,000 that were planned, with no violation.
 The model's `long` lines have not been run since it gained its two options, except for `three-copying` and `three-slow-check`.
