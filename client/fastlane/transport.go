@@ -37,6 +37,8 @@ type Transport struct {
 	// backoff is the silence that the next copy waits for. Without it, copies would multiply the
 	// load on a congested path. It decays as datagrams are answered.
 	backoff time.Duration
+	// silentChecks counts the Check frames that have been sent since anything last came.
+	silentChecks atomic.Int32
 	// minSilence is the least silence before any copy. It is set once, before the first use.
 	minSilence time.Duration
 }
@@ -80,6 +82,9 @@ func (t *Transport) SuspectLoss(since time.Duration) {
 
 // HeardDatagram notes that datagrams get through, both ways.
 func (t *Transport) HeardDatagram() {
+	if t.silentChecks.Load() != 0 {
+		t.silentChecks.Store(0)
+	}
 	if t.silent.Load() || !t.datagrams.Load() {
 		t.silent.Store(false)
 		t.copied.Store(false)

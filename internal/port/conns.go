@@ -47,6 +47,8 @@ type connTable struct {
 	memory     [memoryKinds]memoryLimit
 	id         *trust.Identity
 	turnstiles turnstiles
+	// servers are the turnstiles of relays and storage nodes.
+	servers turnstiles
 	// newcomers is the turnstile for connections whose callers are not known yet.
 	newcomers *workgate.Turnstile
 

@@ -18,13 +18,18 @@ func (p *Port) KeepRunQueuesShort() {
 	lulls := new(workgate.Lulls)
 	p.conns.turnstiles = turnstiles{lulls.NewTurnstile(), lulls.NewTurnstile()}
 	p.handshakes.turnstile = lulls.NewTurnstile()
+	p.conns.servers = turnstiles{lulls.NewTurnstile(), lulls.NewTurnstile()}
 	p.conns.newcomers = lulls.NewTurnstile()
 }
 
-// turnstilesOf exempts members, whose few connections carry Raft.
+// turnstilesOf exempts members, whose few connections carry Raft. Other servers do not wait behind
+// the gateways.
 func (s *connTable) turnstilesOf(owner trust.Owner) turnstiles {
 	if owner.Role == trust.Member {
 		return turnstiles{}
+	}
+	if owner.Role == trust.Relay || owner.Role == trust.Store {
+		return s.servers
 	}
 	return s.turnstiles
 }

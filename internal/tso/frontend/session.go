@@ -24,6 +24,9 @@ const (
 	maxSessions = 1 << 16
 	// A session ends after idleTime without a Check frame. Callers send one every few seconds.
 	idleTime = 15 * time.Second
+	// Each open session adds idleTimePerSession. If congestion ended those of a large fleet, their
+	// handshakes would keep it congested.
+	idleTimePerSession = 3 * time.Millisecond
 
 	// Each session has a rate limit (GCRA, a form of token bucket). These costs allow it 250,000
 	// messages, 100,000 calls or 100 Check frames a second, and it may run maxDebt ahead of that.
@@ -310,7 +313,8 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			s.checkedAt.Store(int64(now))
 			fe.holds.note(s, f.Serial)
 			paidUntil += checkCost
-			_ = conn.SetDeadline(time.Now().Add(idleTime))
+			grace := time.Duration(fe.sessions.count.Load()) * idleTimePerSession
+			_ = conn.SetDeadline(time.Now().Add(idleTime + grace))
 			frontends, _ := fastlane.ParseFrontends(nil, f.Body)
 			isAnnouncement := s.frontend != "" && len(frontends) == 1
 			if isAnnouncement && fe.config.Machine.Hears(s.frontend) {
