@@ -35,6 +35,8 @@ type links struct {
 	conns map[string]watchedConn
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
+	// mostMessages is the most messages a second that a member's roster has shown in all.
+	mostMessages int
 	// turnedAway is the latest reason that a frontend has given for refusing a session.
 	turnedAway error
 	// changed is closed by announceChange. It is nil while nobody waits for that.

@@ -72,7 +72,9 @@ func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
 	s := &c.sharing
 	s.members = s.members[:0]
 	s.relays = s.relays[:0]
+	messages := 0
 	for _, listing := range c.links.listings {
+		messages += listing.Messages
 		if listing.Leader {
 			s.leader = listing.Addr
 		}
@@ -82,6 +84,7 @@ func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
 			s.relays = append(s.relays, listing.Addr)
 		}
 	}
+	c.links.mostMessages = max(c.links.mostMessages, messages)
 	for _, r := range s.routers {
 		s.tell(r)
 	}

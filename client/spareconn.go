@@ -17,12 +17,20 @@ const (
 	// so a small or idle fleet hardly waits. In maxSpread, 10,000 handshakes take two cores.
 	spreadPerMessage = 25 * time.Microsecond
 	maxSpread        = 8 * time.Second
+	// With backoffPerMessage, a fleet that has sent 100,000 messages a second backs off fully.
+	backoffPerMessage = 10 * time.Microsecond
 	// A waiting gateway looks this often whether it still has its other members.
 	hurryCheckEvery = 250 * time.Millisecond
 )
 
 // awaitTurnToConnect comes before each attempt to open a session.
-func (c *Client) awaitTurnToConnect(ctx context.Context, addr string) {
+func (c *Client) awaitTurnToConnect(ctx context.Context, addr string, failures int) {
+	if failures > 0 {
+		c.mu.Lock()
+		mostMessages := c.links.mostMessages
+		c.mu.Unlock()
+		sleep(ctx, fleetBackoff(mostMessages, failures))
+	}
 	began := time.Now()
 	place := rand.Float64()
 	for ctx.Err() == nil {
@@ -32,6 +40,14 @@ func (c *Client) awaitTurnToConnect(ctx context.Context, addr string) {
 		}
 		time.Sleep(min(left, hurryCheckEvery))
 	}
+}
+
+// fleetBackoff is exponential backoff, in proportion to the size of the fleet. A few gateways cause
+// no congestion, and should find a mended link at once. Thousands must let it drain.
+func fleetBackoff(mostMessages, failures int) time.Duration {
+	const maxDoublings = 4
+	first := min(time.Duration(mostMessages)*backoffPerMessage, time.Second)
+	return first << min(failures, maxDoublings)
 }
 
 // spreadFor is zero unless addr is a member's, and the gateway is served well without it.

@@ -29,3 +29,11 @@ func TestOnlyABusyFleetThatHasTwoMembersPutsOffTheThird(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeFleetBacksOffForSeconds(t *testing.T) {
+	small := fleetBackoff(500, 100)
+	large := fleetBackoff(500_000, 100)
+	if small > 100*time.Millisecond || large != 16*time.Second {
+		t.Errorf("a small fleet waits for %v, and a large one for %v", small, large)
+	}
+}
