@@ -18,6 +18,10 @@ import (
 // handshake does not wait behind a fleet's. It is never chosen, and proves nothing.
 const memberHint = "meridian-member"
 
+// A handshake is refused unless it can begin timeToFinish before its deadline. In a queue that is
+// always full, each would otherwise begin just before that, and its work would be lost.
+const timeToFinish = 3 * time.Second
+
 // errCallerLeft wraps io.EOF, so that it is not logged.
 var errCallerLeft = fmt.Errorf("the caller left before its turn: %w", io.EOF)
 
@@ -80,12 +84,15 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 func (c *handshakeConn) begin(isMember bool) error {
 	c.claim.isMember = isMember
 	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
+	deadline := c.claim.deadline
+	c.claim.deadline = deadline.Add(-timeToFinish)
 	if err := c.takeTurn(); err != nil {
 		// crypto/tls would only tell the caller of an internal error. The caller may have left.
 		_, _ = io.WriteString(c.accountedConn, fastlane.BusyAlert)
 		return err
 	}
 	c.claim.hasBegun = true
+	c.claim.deadline = deadline
 	if c.hasHungUp() {
 		return errCallerLeft
 	}

@@ -32,6 +32,14 @@ func TestALeaderWithABacklogOutlastsAPauseForWhichTimestampsDoNotWait(t *testing
 	}
 }
 
+func TestALeaderWithABacklogStaysThoughCallsToItFail(t *testing.T) {
+	play(t, 3, func(s scene) {
+		leader := s.leaderWithABacklog()
+		s.failCalls(func(_, to *Member) bool { return to == leader })
+		s.keepsServing(5*time.Second, func() {})
+	})
+}
+
 func TestALeaderWithABacklogIsStillReplaced(t *testing.T) {
 	play(t, 3, func(s scene) {
 		s.leaderWithABacklog().Freeze(time.Minute, false)
