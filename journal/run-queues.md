@@ -84,6 +84,22 @@ On real machines that carried 60,000 packets a second, 10,000 lookups took about
 second. The leader's tag costs an HMAC for each frame. A signature over a hash tree was the alternative, and would cost each gateway about 80 µs for each frame. The price is up to 15 ms
 of waiting with 24 busy relays. In simulated time, a relay made under a quarter as many calls as it had lookups. This has not been measured on real machines.
 
+## A storm of connections on real machines
+
+With 48 relays and 500 real storage nodes, timestamps held for 74 s and then collapsed for good. A member had 17,499 connections, 4,600 of them in handshakes. We read the code for
+whatever turns congestion into handshakes. **None of these changes has been tried on such machines,** and only the first, the fourth and the last have tests.
+
+| what fed it | now |
+|---|---|
+| A relay or a member ended a session after 1 s without a roster, even while its polls were answered. | It waits for 30 s while anything at all comes. |
+| Relays' reads waited at the gateways' turnstile. | Relays and storage nodes have their own. |
+| A frontend ended a gateway's session after 15 s without a Check. | With 10,000 sessions it waits for 45 s. |
+| A dial or a handshake that timed out was repeated at once. | A large fleet backs off for up to 16 s. |
+| In a full queue, each handshake began just before its deadline. | One that has less than 3 s left is refused. |
+| Members whose trial calls were queued called themselves unfit. | Not while they have a backlog. |
+
+A member still closes Raft's connection after a silent second before it has another, and its dials still share the kernel's queue with the gateways'.
+
 ## What it costs
 
 - A leader that freezes while it has a backlog keeps placement for 400 ms, and not 100 ms. Timestamps do not wait for that.
