@@ -250,6 +250,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 - One run of the first reports of 4 million ranges had three elections, on a starved host.
 - After a dead zone at that size, the new leaders did not all have routes within a minute.
+- When a frozen zone returned, most idle ranges were not listed as served for over 35 s, on crowded cores. And a digest confirms little once 5% of a node's 8,000 ranges have changed ([report-floods](report-floods.md)).
 - A cold start at that size, 10 million ranges, and a power cycle of 320 nodes with 6,000 replicas each still need a run that meets their targets.
 
 ## Leads from the lease and the work gate

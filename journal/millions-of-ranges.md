@@ -76,7 +76,8 @@ The rest are from three cores of a crowded machine, and show each change by itse
 
 ## What is open
 
-- **A cold start has not been seen within 5 s** at the target. Reading the IDs and buckets of 64 routes ahead took the sorted load from 7.6 and 6.6 s to 6.3 and 5.3 s, and is not merged.
+- **A cold start has not been seen within 5 s** at the target. Reading the IDs and buckets of 64 routes ahead took the sorted load from 7.6 and 6.6 s to 6.3 and 5.3 s. It was merged later.
 - **Whole rounds of the planner are over 20 ms,** and one slice was.
 - **10 million ranges have not been seen to finish.** One run with three members on two crowded cores ended when none of them answered for its status.
-- After a dead zone each range has a task of about 300 bytes with pointers, which the collector must scan.
+
+[report-floods](report-floods.md) has what real nodes showed later.

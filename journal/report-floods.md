@@ -61,3 +61,46 @@ The count of ranges took the map lock 15,000 times, and held it for a quarter of
 | Keep totals as reports arrive | Not built. A range's state also depends on its nodes' heartbeats. |
 | Count each set of three nodes once | Not built. An aged cluster has nearly as many sets as ranges. |
 | Count in the background, from batches that are copied out of the lock | Built. A caller waits 0.5 s, and then gets the last count, less the replicas of nodes that are worse off. |
+
+## The second run
+
+It had all of the above, and 10,000 gateways that looked up routes. `status` answered, but reports fell to 300 a second, and the map was never whole.
+
+| what showed | cause | change |
+|---|---|---|
+| 500 lookups were queued for the map lock. | Each waited for a watermark, and took the lock again at every change of route. Reports got one turn of 128 in each round of those. | They wait under a lock of their own. A turn of reports lasts as long as it waited, up to 10 ms. Heartbeats and pulls no longer wait for lookups to finish. |
+| First reports ran at 43,000 a second, and at 185,000 in the first run. | Probably the new rest for followers, who pulled one page in each round trip. | A pull brings up to 16 pages. The rest beside busy timestamps went from 8 to 3 ms, at a cost to their tail that was not measured. |
+| `status` vouched for no range. | Eight flapping nodes changed every peer's list of unheard nodes. | A failed link puts only one end's ranges in doubt. |
+| After a failover, most ranges had to report. | Probably those nodes too. A bucket has 31 ranges, so if 5% of ranges differ, 80% of buckets do. | None. |
+
+## What each change gains by itself
+
+These are single runs of the Go benchmarks in `rangemap` and `planner`, with 4 million ranges, on a crowded machine.
+
+| change | figure | before | after |
+|---|---|---|---|
+| Prefetching | Learning a new leader, µs | 4.7 | 2.9 |
+| Prefetching | Exporting a route, µs | 1.2 | 0.6 |
+| Packed tasks | Tasks beside a dead zone, MiB | 1,501 | 589 |
+| Packed tasks | The planner's time for that benchmark, s | 49 | 62 |
+| Rounds that are cut short | The longest round, ms, in two runs | 169 | 53 and 122 |
+
+Packing costs the planner time, but the collector took 6 s before it. Rounds are not yet within 20 ms: balancing is not cut short, and the machine's own stalls are in these figures.
+With nodes that obey at once, the planner sees 18,000 copies of a dead rack through in a second of its own work. That leaves out reports and corroboration, and no change aimed at it.
+Huge pages for the map were not tried, since a fault that must first compact memory could stall timestamps.
+
+## Whole runs
+
+`meridian-lab bench all` with 2 million ranges on 252 made-up nodes, and all members on three shared cores, had no election through a dead zone in either of two runs.
+They cannot be compared, since the machine was far more crowded in the second: registering the nodes took 30 s, and not 5.
+
+| figure, s | after the first run's changes | after the second's |
+|---|---|---|
+| First reports | 38 | 52 |
+| Routes to the new leaders | 32 | 69 |
+| Routes after the zone's return | 47 | not within 80 |
+| The slowest `status` | 1.3 | 7.5 |
+
+Nine real nodes with 36,000 replicas each, on three shared cores, took about 25 s to elect leaders for a frozen zone's idle ranges, before and after the first run's changes.
+After the thaw, `status` called up to 95,000 of the 108,000 ranges unknown, and still 75,000 when the run ended 35 s later. A returning node has all its replicas woken, 512 at a time, which is the likely cause.
+The thaw was not run on the older build.
