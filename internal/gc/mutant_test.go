@@ -11,6 +11,7 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 	follows := tests{"./internal/placement", "TestTheSafePointFollowsTheLifetime"}
 	failover := tests{"./internal/placement", "TestANewLeaderWaitsForHolds"}
 	upgraded := tests{"./internal/placement", "TestAnUpgradedClusterKeepsOldVersions"}
+	stock := tests{"./internal/placement", "TestTheSafePointStaysBesideANode"}
 	collector := tests{"./internal/store/collector", "Test"}
 	blocks := tests{"./internal/store/mvcc", "TestRowsAtRest"}
 	frontend := tests{"./internal/tso/frontend", "TestMembersDoNotKeepEachOthersHolds"}
@@ -41,6 +42,8 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 		"an upgraded cluster has a lifetime": {upgraded, leader,
 			"record.MaxHold = gc.DefaultPolicy.MaxHold", "record.Policy = gc.DefaultPolicy",
 			"collects unasked"},
+		"stock nodes are overlooked": {stock, leader,
+			"hasStockNodes || err != nil", "hasStockNodes && err != nil", "a stock node may"},
 		"members echo holds": {frontend, "internal/tso/frontend/holds.go",
 			"h.direct.Oldest(passOnFor)",
 			"h.direct.Oldest(passOnFor).Older(h.relayed.Oldest(passOnFor))", "has not lapsed"},

@@ -30,20 +30,27 @@ func (l *Leader) NodesRefuseClientGo() (refuse bool, _ error) {
 }
 
 // RefusesClientGo is NodesRefuseClientGo for the coordinator itself. It refuses nothing in a
-// cluster with TiKV's nodes, which are known by having no incarnations.
+// cluster with TiKV's nodes.
 func (l *Leader) RefusesClientGo() (bool, error) {
 	refuses, err := l.NodesRefuseClientGo()
 	if err != nil || !refuses {
 		return false, err
 	}
-	err = l.besideLookups(func(*rangemap.Map) error {
+	hasStockNodes, err := l.hasStockNodes()
+	return !hasStockNodes, err
+}
+
+// hasStockNodes says whether any storage node speaks only PD's protocol, as TiKV does. Those are
+// known by having no incarnations.
+func (l *Leader) hasStockNodes() (found bool, _ error) {
+	err := l.besideLookups(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
-			isTiKV := node.Record.Incarnations.Incarnation.Run == 0
-			refuses = refuses && (!isTiKV || node.Record.Gone())
+			isStock := node.Record.Incarnations.Incarnation.Run == 0
+			found = found || (isStock && !node.Record.Gone())
 		}
 		return nil
 	})
-	return refuses, err
+	return found, err
 }
 
 // refusedGateway is the last caller that was denied the storage nodes' addresses.

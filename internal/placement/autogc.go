@@ -105,6 +105,10 @@ func (l *Leader) awaitsHolds(policy gc.Policy) bool {
 }
 
 func (l *Leader) advanceSafePoint() error {
+	// A stock node collects at the safe point, and trusts its mover to have resolved all locks.
+	if hasStockNodes, err := l.hasStockNodes(); hasStockNodes || err != nil {
+		return err
+	}
 	now, err := l.member.Timestamp(l.ctx)
 	if err != nil {
 		return err
@@ -151,7 +155,9 @@ type GCState struct {
 	Overdue time.Duration
 	// AwaitsHolds says that this leader is new, and still listens for the gateways' holds.
 	AwaitsHolds bool
-	Gateway     gc.Hold
+	// HasStockNodes says that the lifetime has no effect, since some nodes search for no locks.
+	HasStockNodes bool
+	Gateway       gc.Hold
 	// Services has the oldest hold first.
 	Services []ServiceSafePoint
 }
@@ -174,7 +180,9 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 		Gateway:     l.member.OldestHold(record.Lapse()),
 		Services:    slices.SortedFunc(maps.Values(points.Services), byAge),
 	}
-	return state, l.Confirmed(ctx, cmp.Or(err, pointsErr))
+	var nodesErr error
+	state.HasStockNodes, nodesErr = l.hasStockNodes()
+	return state, l.Confirmed(ctx, cmp.Or(err, pointsErr, nodesErr))
 }
 
 // GCOverdue is GCState.Overdue, without a quorum check.

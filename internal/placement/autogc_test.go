@@ -21,6 +21,21 @@ type gcScene struct {
 }
 
 func newGCScene(g *group) *gcScene {
+	s := newGCSceneOfStockNodes(g)
+	s.runOwnNodes(1, 2, 3, 4, 5, 6)
+	return s
+}
+
+// runOwnNodes gives nodes an incarnation, as meridian-store has.
+func (s *gcScene) runOwnNodes(ids ...uint64) {
+	for _, id := range ids {
+		if _, refusal := s.members[0].claim(store(id), asking(id)); refusal != nil {
+			s.t.Fatal(refusal)
+		}
+	}
+}
+
+func newGCSceneOfStockNodes(g *group) *gcScene {
 	s := &gcScene{group: g, leader: g.members[0].leader()}
 	s.leap(time.Hour)
 	return s
@@ -139,6 +154,22 @@ func TestAnUpgradedClusterKeepsOldVersionsUntilItHasALifetime(t *testing.T) {
 		t.Errorf("an upgraded cluster collects unasked: %+v", state)
 	}
 	labtest.Must(t, s.shorten(0))
+	if s.after(20).SafePoint == 0 {
+		t.Error("the safe point does not follow the lifetime")
+	}
+}
+
+func TestTheSafePointStaysBesideANodeThatSearchesForNoLocks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCSceneOfStockNodes(newGroup(t))
+	s.runOwnNodes(1, 2, 3, 4, 5)
+	labtest.Must(t, s.shorten(0))
+	if point := s.after(30).SafePoint; point != 0 {
+		t.Fatalf("a stock node may collect at %d, although no lock has been resolved", point)
+	}
+	s.runOwnNodes(6)
 	if s.after(20).SafePoint == 0 {
 		t.Error("the safe point does not follow the lifetime")
 	}
