@@ -174,6 +174,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | releases 0.1.0 and 0.1.1, and their builds | what it records |
 |---|---|
 | [second-reading-of-clients](runs/second-reading-of-clients.md) | Trials of `client/txn`, the commands, stolen keys and the upgrade from 0.1.1. |
+| [second-reading-of-gc-and-doubt](runs/second-reading-of-gc-and-doubt.md) | Trials of garbage collection beside unread locks, and of floors under congestion. |
 | [second-reading-of-members](runs/second-reading-of-members.md) | Trials of the members' floors, small groups, the roll and recoveries. |
 | [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
 | [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |

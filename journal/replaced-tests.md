@@ -985,6 +985,7 @@ No test was removed for [late-answers](bugs/late-answers.md). `TestALetterForAno
 The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers. Neither change has had a second reading.
 The same then happened to the ban check's probes and to lists of unchanged ranges: the mutants of `TestOnlyEvidenceFromAfterARequestsArrivalCounts` and
 `TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower` quote the new lookups. `TestNoncesDifferUnlessBothGeneratorAndClockRepeat` has moved to package `nonce`.
+A second reader, a model, read the diffs of these last three, and found them as strict. The test of lists has gained a case.
 
 ## Zones
 
@@ -992,11 +993,12 @@ The two tests `TestEveryRangeOfADeadZone...` end every wait by a change of the s
 `TestAmbiguousListsAndLabelsAreRefused` no longer expects `--require zone=east,zone=west` to be refused, since that now allows both zones.
 `TestARuleAllowsSeveralValuesOfALabel` checks that meaning. In the transcript `rules`, a transfer of leadership now comes before two copies, and not after.
 In `silent-rack`, one leader ends on another node.
-No change in this section has had a second reading.
+A second reader, a model, read the diffs and found them as strict. The two tests now cover the repair that an operator asks for, and `TestASilentZoneIsWaitedFor` covers the new default.
 
 ## The wait of a recovery
 
-For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s, and its floor is 13 s above the clocks instead of 10 s. None of this has had a second reading.
+For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s, and its floor is 13 s above the clocks instead of 10 s.
+A second reader, a model, read the diffs and found them as strict about answers. The limits on time are longer by the wait that the product now has. It did not repeat the counts of seeds.
 
 - The unit tests of `recovery` expect those figures. They now allow a lead of 3 s instead of 10 s.
 - `groupsim` skipped the wait of such a plan, which the commands never did. It now waits. Scripted scenes do not count the wait against their limits.
@@ -1008,13 +1010,15 @@ For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s
 
 ## Taking the storage node apart
 
-Tests of the disk, lanes, questions, attestation and the registry [moved with their code](taking-the-node-apart.md). None of the following has had a second reading.
+Tests of the disk, lanes, questions, attestation and the registry [moved with their code](taking-the-node-apart.md). A second reader, a model, read the diffs of those in this table, but not of the moved ones.
+Both successors are stricter, and the tests without one concerned only processes of 0.1.0, not its data.
 
 | test | successor |
 |---|---|
 | `TestServingListsOfTheFirstReleaseAreRead`, `TestTheFirstReleaseCanReadARangeWhoseReplicaHasBeenDownForADay`, and the case "to release 0.1.0" in `kvapi/secondaries_test.go` | None. No process of 0.1.0 may run beside this release, and the code is gone. |
 | `TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere` | `TestNoNodeTakesTheAddressOfOneThatIsHeard`, which also expects a refusal in the case that was allowed for 0.1.0. |
 | `TestServingListsAreSentOnlyWhenTheyChange` in `pdext` | `TestServingListsCanBeSentAsTheirDigest` there, and a test of the old name in `store`, where that decision now is. |
+
 ## The rule of doubt
 
 In `groupsim`, the seeds of `TestRareRollbacksKeepTheOrder` have moved into `TestRollbackStorms`. `TestAVoterThatRestartsOnAShorterLogIsInDoubt` looked for a mark that no longer
@@ -1024,6 +1028,9 @@ exists, and now requires at both levels that the voter's replies do not count. T
 They now cut that link. Three more tests hide that new proof, so that they still reach their own safeguards.
 Three mutants of the dispute over a leader's clock also switch the doubt off, which alone passes their tests. A second reader, a model, read the rule and ran two storms of its own
 on it without the two dropped safeguards. None of their [failures](doubt.md) was traced to those. It did not compare each mutant with its predecessor.
+Another model then did, by reading the diffs. The four seeds are kept, the changed test asserts an effect at both levels, and the cut links leave the assertions as they were. The scene without that cut is
+in `TestAVoterThatHasBeenHeardSinceItsSnapshotLosesNoCommit`. So the tests are as strict. But the three mutants that also switch the doubt off show less than before: only that one of two safeguards is needed.
+The same has since been done to `successor-believes-a-jump`, and `rival-leads-on` also switches off the proof by applied entries.
 
 ## Payments beside a far zone
 
