@@ -181,23 +181,33 @@ func flawOf(route *client.Route) string {
 }
 
 // routeBeside runs a client that prefers the thief to the members, and must be served all the same.
-func (l *lab) routeBeside(t *routeThief) *client.Router {
-	options := l.options("gateway", client.Pinned(), client.WithRouteFeed())
+// It lives only until it has the feed and some lookups, because it soon learns to avoid the thief.
+func (l *lab) routeBeside(t *routeThief) {
+	options := l.options("gateway",
+		client.Pinned(), client.WithoutDatagrams(), client.WithRouteFeed())
 	c, err := client.Dial(l.load, append([]string{t.addr}, l.seeds()...), options...)
-	must(err)
+	if err != nil {
+		return
+	}
+	defer c.Close()
 	router := c.NewRouter()
-	l.every(50*time.Millisecond, func() {
+	defer router.Close()
+	for began := l.now(); l.now() < began+8*second || router.FeedStats().Date == 0; {
 		ctx, cancel := context.WithTimeout(l.load, requestTimeout)
-		defer cancel()
 		sent := l.now()
 		route, err := router.Refresh(ctx, position(registerKey(3)))
+		cancel()
 		l.add(op{Kind: kindLookup, Via: t.name, Sent: sent, OK: err == nil})
 		if err == nil {
 			l.addRoute(t.name, sent, foundRoute{3, route})
 			l.compare(kindTheft, sent, "a route beside "+t.name, flawOf(route), "")
 		}
-	})
-	return router
+		if sent > began+feedLag {
+			l.observe("live/feed", "a Router got no edition beside %s", t.name)
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 func lieAboutRoutes(l *lab) {
@@ -224,20 +234,18 @@ func lieAboutRoutes(l *lab) {
 		l.every(second/4, func() { l.compare(kindTheft, l.now(), t.name, l.feedOnlyFrom(t), "") })
 	}
 	for _, t := range thieves {
-		router := l.routeBeside(t)
-		l.retry("an honest feed beside "+t.name, func() error {
-			ctx, cancel := context.WithTimeout(l.load, requestTimeout)
-			defer cancel()
-			return router.AwaitFeed(ctx)
-		})
+		l.every(second/20, func() { l.routeBeside(t) })
 	}
 	from := l.now()
 	l.holdUnderAttack("a thief lies about routes")
 	for _, t := range thieves {
 		l.addWindow(window{Fact: viaServed, Via: t.name, Why: "a theft", From: from, To: l.now()})
+		l.await("lies in "+t.name+", as a control", func() string {
+			if told := t.lies.Load(); told < 3 {
+				return fmt.Sprint("there were only ", told)
+			}
+			return ""
+		})
 		l.note("%d lies were told in %s", t.lies.Load(), t.name)
-		if t.lies.Load() == 0 {
-			panic(abandoned{"harness", fmt.Sprint("no lie was told in ", t.name)})
-		}
 	}
 }

@@ -256,8 +256,9 @@ type overview struct {
 		Members, Stores int
 		Rack, Zone      bool
 	}
-	Zones   []zoneRow
-	Members []struct {
+	Zones    []zoneRow
+	Warnings []warning
+	Members  []struct {
 		Name    string
 		Learner bool
 		Status  struct {

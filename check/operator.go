@@ -284,12 +284,14 @@ func restoreAmidDrain(l *lab) {
 // failOverAfterPurge changes the leader before any range has reported again. No route may then be
 // older than those that were purged, since no storage node has such a route.
 func failOverAfterPurge(l *lab) {
-	leader := l.leaderFirst()[0]
 	l.noteAway(l.stores)
 	l.cut(l.stores, l.frontends())
 	l.insist("range purge --yes --all")
-	leader.kill()
+	l.insist("member handover")
 	l.hold(5*second, "a new leader has no routes")
+	leader := l.leaderFirst()[0]
+	leader.kill()
+	l.hold(5*second, "nor has the next")
 	leader.start()
 	l.heal()
 	l.settle()

@@ -82,7 +82,7 @@ var scenarios = []scenario{
 		abandonTransfers(storm), abandonTransfers(stutterStores), abandonTransfers(recoverAlone))},
 	{"gc-dead-nodes", 3, 5, false, false, never,
 		steps(collectEagerly, stopPayees, abandonTransfers(collectBesideDeadNode), finish)},
-	{"gc-holds", 3, 3, true, false, never,
+	{"gc-holds", 3, 3, false, false, never,
 		steps(collectEagerly, holdThroughFailovers, stepAllClocks, finish)},
 	{"gc-rebuild", 3, 4, false, false, never,
 		steps(collectEagerly, abandonTransfers(rebuildFromCurrent), finish)},

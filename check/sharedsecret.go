@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	endian "encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -32,7 +33,8 @@ func (l *lab) stealSharedSecret() *proof.SharedIssuer {
 		return err
 	})
 	pass := proof.ParsePass(encoded)
-	log := readFile(l.members[0].disk + "/member.log")
+	// The log has each entry in base64, and an entry has each record in base64.
+	log := decodeWords(decodeWords(readFile(l.members[0].disk + "/member.log")))
 	for at := 0; pass != nil && at+proof.SecretSize <= len(log); at++ {
 		issuer := proof.NewSharedIssuer(log[at:][:proof.SecretSize], pass.Cluster, pass.Generation)
 		if bytes.Equal(issuer.Issue([8]byte(encoded[16:])), encoded) {
@@ -40,6 +42,13 @@ func (l *lab) stealSharedSecret() *proof.SharedIssuer {
 		}
 	}
 	panic(abandoned{"harness", "the shared secret is not in a member's log"})
+}
+
+func decodeWords(text []byte) (decoded []byte) {
+	for _, word := range base64Word.FindAll(text, -1) {
+		decoded, _ = base64.StdEncoding.AppendDecode(decoded, word)
+	}
+	return decoded
 }
 
 // forgeAnswer moves an answer an hour ahead, and proves that with a grant that has one voter.

@@ -105,11 +105,20 @@ func (l *lab) setRule(line, spread string, replicas int) {
 	l.settle()
 }
 
+// warning is one of those in `meridian status --json`.
+type warning struct{ Code string }
+
+// isNotOfSpeed is false for the warnings that a busy machine causes by itself.
+func isNotOfSpeed(w warning) bool {
+	return !slices.Contains([]string{"member-sick", "links-degraded", "nodes-slow"}, w.Code)
+}
+
 func (l *lab) awaitSpareZone() {
 	l.await("a healthy cluster that can lose any zone", func() string {
 		var o overview
-		if !l.query(&o, "status") || o.Verdict != "healthy" || !o.Survives.Zone {
-			return fmt.Sprintf("status says %q, and %v", o.Summary, o.Zones)
+		if !l.query(&o, "status") || slices.ContainsFunc(o.Warnings, isNotOfSpeed) ||
+			!o.Survives.Zone {
+			return fmt.Sprintf("status says %q, %v and %v", o.Summary, o.Warnings, o.Zones)
 		}
 		return ""
 	})
@@ -212,6 +221,7 @@ func loseZoneAmidRule(line, spread string, replicas int) func(*lab) {
 		zoneOf := l.zonesOfNodes()
 		l.awaitSpareZone()
 		before := l.spreads(zoneOf)
+		l.insist("settings set cluster.bytes_per_s=20000") // That is about one range a second.
 		l.insist("%s", line)
 		for end := l.now() + stuckAfter; l.spreads(zoneOf) == before && l.now() < end; {
 			time.Sleep(10 * time.Millisecond)
@@ -224,10 +234,12 @@ func loseZoneAmidRule(line, spread string, replicas int) func(*lab) {
 		}
 		l.note("the voters are %s, and status can spare %v", l.spreads(zoneOf), spare)
 		if len(spare) > 0 {
-			undo := l.silenceZone(spare[0], frozen)
-			l.holdServing(10*second, "status has said that it can lose "+spare[0])
+			zone := spare[(l.round+2)%len(spare)]
+			undo := l.silenceZone(zone, frozen)
+			l.holdServing(10*second, "status has said that it can lose "+zone)
 			undo()
 		}
+		l.insist("settings set cluster.bytes_per_s=4GB")
 		l.insist("resume")
 		l.setRule(line, spread, replicas)
 	}
