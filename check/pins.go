@@ -200,11 +200,11 @@ func (l *lab) holdServing(d time.Duration, why string) {
 // formerNode is a falseNode that answers along the route which it is asked, and agrees to any.
 type formerNode struct{ falseNode }
 
-func (f *formerNode) KvGet(
-	ctx context.Context, r *kvrpcpb.GetRequest,
-) (*kvrpcpb.GetResponse, error) {
-	answer, err := f.falseNode.KvGet(ctx, r)
-	return &kvrpcpb.GetResponse{Value: answer.GetValue()}, err
+func (f *formerNode) KvBatchGet(
+	ctx context.Context, r *kvrpcpb.BatchGetRequest,
+) (*kvrpcpb.BatchGetResponse, error) {
+	_, err := f.falseNode.KvBatchGet(ctx, r)
+	return &kvrpcpb.BatchGetResponse{Pairs: []*kvrpcpb.KvPair{{Key: r.Keys[0], Value: forged}}}, err
 }
 
 func agreeToAll(_ any, stream grpc.ServerStream) error {
@@ -223,11 +223,20 @@ func agreeToAll(_ any, stream grpc.ServerStream) error {
 func lieAfterMove(hasLaggard bool) func(*lab) {
 	return func(l *lab) {
 		stores := l.shuffled(l.stores)
-		l.gather(func(int) []*machine { return stores[:3] })
 		robbed := stores[0]
-		node := l.nodeID(robbed)
-		l.operate(20*second, "range transfer --key %s --to %d", thiefsKey, node)
-		time.Sleep(2 * second)
+		var nodes []uint64
+		each(stores[:4], func(m *machine) { nodes = append(nodes, l.nodeID(m)) })
+		router := l.newRouter()
+		defer router.Close()
+		l.insist("pause")
+		l.awaitMoves(func() string { return l.moveTowards(l.replicasOf(router, 0), nodes[:3]) })
+		l.await("leading from "+robbed.name, func() string {
+			if now := l.replicasOf(router, 0); len(now) > 0 && now[0].replica.Node == nodes[0] {
+				return ""
+			}
+			l.operate(20*second, "range transfer --key %s --to %d", thiefsKey, nodes[0])
+			return "another node leads"
+		})
 		c := l.newDB()
 		defer c.Close()
 		snapshot := c.Snapshot(client.Timestamp(l.timestamp(c)))
@@ -235,8 +244,6 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 			_, err := snapshot.BatchGet(l.load, [][]byte{thiefsKey})
 			return err
 		})
-		router := l.newRouter()
-		defer router.Close()
 		route, err := router.Locate(l.load, position(string(thiefsKey)))
 		must(err)
 		if hasLaggard {
@@ -244,7 +251,7 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 			l.awaitPin(stores[1])
 			l.cut(stores[1:2], []*machine{robbed, stores[2], stores[3]})
 		}
-		l.insist("range move %d --from %d --to %d", route.Range, node, l.nodeID(stores[3]))
+		l.awaitMoves(func() string { return l.moveTowards(l.replicasOf(router, 0), nodes[1:]) })
 		robbed.kill()
 
 		thief := new(formerNode)
@@ -255,6 +262,7 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 		config := &tls.Config{Certificates: []tls.Certificate{*own}}
 		go server.Serve(tls.NewListener(robbed.listen(), config))
 		l.fault("a thief answers for a range that has left its node")
+		l.hold(2*second, "the client finds its connection closed, and so will dial the thief")
 		l.retry("reading beside the thief", func() error {
 			sent := l.now()
 			value, err := snapshot.Get(l.load, thiefsKey)

@@ -38,6 +38,8 @@ type falseNode struct {
 	tikvpb.UnimplementedTikvServer
 	node uint64
 	lies atomic.Int64
+	// While plantsRoutes is set, it answers with plantRoute, and not with a foreign key.
+	plantsRoutes atomic.Bool
 }
 
 // plantRoute refuses a read with the route of an invented range, unless the read has that route.
@@ -75,6 +77,10 @@ func (f *falseNode) KvBatchGet(
 	}
 	f.lies.Add(1)
 	pairs := []*kvrpcpb.KvPair{{Key: foreignKey, Value: forged}}
+	if f.plantsRoutes.Load() {
+		pairs[0].Key = r.Keys[0]
+		return &kvrpcpb.BatchGetResponse{RegionError: f.plantRoute(r.Context), Pairs: pairs}, nil
+	}
 	return &kvrpcpb.BatchGetResponse{Pairs: pairs}, nil
 }
 
@@ -152,6 +158,7 @@ func lieToClient(l *lab) {
 	}
 	l.fault("a thief lies to a client")
 	judge("in a batch", hearLie(thiefsKey, foreignKey))
+	thief.plantsRoutes.Store(true)
 	hearLie(thiefsKey)
 	judge("after a false route", read(foreignKey))
 	server.Stop()
