@@ -70,3 +70,24 @@ one exchange with a relay takes 5 ms, and its quorum check 7. The aim of twice t
 - **Gateways crowd onto the members,** since one hop beats two until the member is full. With 24 relays, the members got a fifth of all requests, and every relay's quorum check took 16 ms instead of 7.
 - The steps drift, and one run's noise is about 15%, so no single rule's gain is established.
 - The collapse without relays is [creeping-queue](../bugs/creeping-queue.md).
+
+## The second run: it held for 74 s
+
+The build was that of "journal: record the gaps in transfers through silent nodes and zones". There were 151 machines, with 48 relays. Gateways knew their zones, and followed the route feed.
+One storage machine was starved by its host, so that its eight nodes came and went throughout. We raised `repair_wait` to 30 minutes, and began the load before the range map was complete, which it never became.
+
+| from, s | fault | p99, ms | stall, ms | routes a second, of 7,300 asked for |
+|---|---|---|---|---|
+| 0 | none | 389 | 1,390 | 5,800 |
+| 24 | The leader loses power. | 143 | 438 | 2,500 |
+| 44 | A handover. | 185 | 541 | 2,600 |
+| 54 | A follower is frozen for 5 s. | 249 | 921 | 4,600 |
+| 64 | none | 369 | 729 | 600 |
+| 74 | Timestamps collapse, and do not recover in the 300 s of further faults. | 48,000 | 105,000 | 200 |
+
+The figures are of the 26 gateway machines whose generators had ended in time. None of their 481 million timestamps was wrong, and the other ten had reported none.
+The bank's 2,510 transfers and 18 snapshots were right, but **its final balances could not be read.**
+
+- After each change of leader, reports were taken at 300 a second, because waiting lookups starved them of the map's lock ([report-floods](../report-floods.md)).
+- So most lookups could not be answered, and [their repeats piled up](../bugs/piling-lookups.md).
+- Once the members' links were full, sessions ended, and the fleet's new connections kept them full. A member had 17,499, and the members could not call each other.
