@@ -56,6 +56,24 @@ gain from the frontend's finer polls. No run had an error or a wrong answer.
 **Our client** could have eight batches in flight, and so could its frontend, so a request waited for up to 2.5 ms in each. They may now
 have 16 and 32 ("batch: allow more batches in flight on a long path"). The host was short of CPU in the first run after.
 
+We then measured that commit by itself, with nothing else on the 32 cores, of which the members had 10. The peak here is 2,500 even gateways at 1.5
+million a second, without routes. The host was short of CPU in every run but the second without. The lab's own forwarding of delayed packets may be part of the peak's figures.
+
+| p99 in ms | target | without, run 1 | run 2 | run 3 | with, run 1 | run 2 | run 3 |
+|---|---|---|---|---|---|---|---|
+| 90,000 a second | 23 | 25.9 | 25.9 | 26.0 | 22.8 | 22.8 | 22.9 |
+| the peak | 23 | 47.9 | 33.3 | 47.1 | 50.9 | 46.8 | 49.2 |
+
+So the target is met at a light load, for half as many messages again, and missed at the peak. There the members are saturated, and the change gains
+nothing. These runs cannot rule out that it costs a few ms. The three runs with it also froze the leader's site once each, at that peak.
+
+| longest wait in ms | target | run 1 | run 2 | run 3 |
+|---|---|---|---|---|
+| three zones 2 ms apart | 100 | 50 | 46 | 48 |
+| 2+2+1 | 250 | 311 | 274 | 244 |
+
+The second is missed in two runs of three. At 3,000 a second it was 141 ms at worst.
+
 **A stock client** has one batch in flight, so its p99 is twice the time of a batch. That was 40 ms wherever its frontend was in
 another site. It cannot name its zone.
 
