@@ -65,6 +65,25 @@ On a node, the two searches of 200,000 rows of which one has changed (`TestRowsA
 A list of written keys in memory would also spare the reading, but needs a bound, and is lost with the lead. Dropping versions in compactions would spare the log
 entries, but replicas would then judge conflicts differently.
 
+Three real nodes with 24,000 empty ranges lead 8,000 each, as a node of the target does. This is one run on three crowded cores, without load.
+
+| period | length (s) | CPU of the three nodes together (s) |
+|---|---|---|
+| idle | 30 | 0.8 |
+| the search for locks | 30 | 24 |
+| the search for versions | 31 | 22 |
+
+With a safe point every 10 minutes, that is 2.5% of a core at each node. The members' CPU did not rise.
+
+## Under torture
+
+Both runs had TLS and `--gc-lifetime 10s`, so no client collected. Neither showed a violation. An old snapshot that is read must have the right sum.
+
+| seed | cluster | seconds | faults | splits and merges | old snapshots read | old snapshots refused |
+|---|---|---|---|---|---|---|
+| 1273099396 | 4 nodes; any fault, with a restore | 304 | 23 | 119 | 99 | 157 |
+| 3104332800 | 6 nodes in three zones; 15 kinds of fault | 430 | 30 | 84 | 184 | 206 |
+
 ## Wrong guesses
 
 - The Spin model's first run held, and so did its controls: it computed `isAtomic` and never asserted it. With the assertion, it holds and all seven controls fail.
@@ -75,4 +94,5 @@ entries, but replicas would then judge conflicts differently.
 - One range without a majority stops collection everywhere. Nothing says which primary keys its locks name.
 - Two locks that name each other as their primary keys are never resolved. No honest client writes them, and the alert names the key.
 - After a restart, a node reads each range that it leads in full once. Storing its progress would spare that.
-- The pace of a quarter, and its effect on the foreground's p99, were not measured at the peak. No run had more than a few thousand real ranges.
+- The pace of a quarter, and its effect on the foreground's p99, were not measured at the peak. No run had more than 24,000 real ranges.
+- A replica that `meridian range recover` keeps may have missed the commit of a lock whose primary's record is collected. That write is lost. No test stages this.
