@@ -239,7 +239,6 @@ Towards a wrong answer, all by reading:
 
 Outages:
 
-- [Storms](storms.md) of handshakes and of lookups still cause elections, also with [the work gate](work-gate.md#what-is-still-open).
 - With a zone dead, the first request to each range waits for [a pin](pinned-routes.md#what-is-open). That has not been measured at the target's size.
 
 Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quiet machines, and the roll at the peak.
@@ -255,8 +254,8 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 ## Leads from the lease and the work gate
 
-- The target's load with routes collapsed in [four runs of six](everything-at-once.md), and [storms of lookups](work-gate.md) still cause elections.
-- Fifteen members on one core did not keep a leader under a light load. Their handshakes with each other timed out.
+- Storms of lookups, a fleet's start and a storm of connections [have open questions](run-queues.md#what-is-still-open).
+- Fifteen members on one core did not keep a leader under a light load. Each [gets a quarter of the time that it needs](run-queues.md#what-is-still-open).
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
 - `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
 - No model has the doubt about [absent voters](bugs/put-back-voter.md), and `TestRollbackStorms` has no hung disks or changes of members.

@@ -1,7 +1,7 @@
 # The collapse under load, and Go's run queues
 
 The target's load with routes collapsed in four runs of six, with elections and a p99 of 0.5 to 5 s. Raft was waiting in Go's run queues, behind work that three kinds of retry
-multiplied into TLS handshakes. Callers now wait outside the scheduler and those retries have budgets, and the load has not collapsed since, though several targets are still missed.
+multiplied into TLS handshakes. Callers now wait outside the scheduler and those retries have budgets, and the load held in 15 runs of 15 on a quiet machine, though not yet on real ones.
 
 ## How we knew
 
@@ -106,3 +106,28 @@ A member still closes Raft's connection after a silent second before it has anot
 - A Router that loses all members looks for a tunnel after 8 s, and not 1 s. Its relay should serve it meanwhile, unless the leader changes too. No test cuts those links.
 - Reads wait at the turnstile while a fleet connects, on two crowded cores for up to 3 s. Timestamps over TCP wait with them.
 - 600 stock clients on two crowded cores had a p99 of 115, 142 and 123 ms without turnstiles, and of 106, 133 and 186 ms with them, in alternating runs.
+
+## The last build, on a starved host
+
+The only runs of the last build had a host that withheld 10 to 30% of the processor time. **The target's load did not hold there in any of three runs.** The steady p99 was 1.0, 6.7 and 7.4 s,
+while the generator sent its requests 0.4, 6.3 and 7.6 s late. One run had two elections. Descriptors stayed at 10,630, so no storm of connections arose. These runs cannot rule out that a late change has done harm.
+
+| on that host | three runs |
+|---|---|
+| 500 gateways at 50,000 timestamps a second: p99, ms | 9.3, 9.3, 8.1 |
+| beside 2,500 gRPC callers: p99, ms | 15, 29, 8.5 |
+| their routes a second | 7,700, 7,100, 17,900 |
+| beside 2,500 cold Routers: p99, ms | 45, 38, 22 |
+| their routes a second | 21,700, 21,500, 26,800 |
+| elections in those storms | 0, 0, 0 |
+| 2,500 stock clients at 1.5 million a second, without turnstiles: p99, ms | 422, 1,221, 44 |
+| the same with turnstiles | 395, 344, **73** |
+
+## What is still open
+
+- The last pair above was the least starved, so the turnstiles may cost stock clients at their peak. That needs a quiet host.
+- No quiet run has the 3 s before a handover. Without them, two of six storms of gRPC callers moved the lead. The p99 more than doubled in three of the six.
+- A fleet is served after 10 to 16 s, and once took longer. The target is 10 s. A member's restart still takes the p99 to 2 to 3.5 times the usual.
+- Twice PD's rate by gRPC would be 31,000 routes a second on two cores. We have seen 17,900 on 4.6, and have done nothing to make a call cheaper.
+- Collections are the main disturbance that is left. One took 0.5 to 1.4 s on crowded cores, and held a loop up for 152 ms on the quiet machine.
+- Fifteen members on one core still keep no leader. Their profiles are flat, and each has 0.07 cores where it uses 0.3. A thread of high priority for Raft did not help.
