@@ -63,3 +63,25 @@ func TestAHolderDoesNotCoverAClaimThatMayYetWin(t *testing.T) {
 		t.Fatal("a claim that was given up is still reported")
 	}
 }
+
+func TestAMemberCoversOnlyWhatItKnowsToBeBehindIt(t *testing.T) {
+	holder := holderOfFive()
+	holder.Raise(timestamp.At(100))
+	won := holder.Report(0)
+	m := oneOfFive()
+	m.Copy(2, won)
+	if !m.Covers(won) {
+		t.Fatal("a report has not been copied")
+	}
+	if m.Covers(Report{Epoch: won.Epoch.next(0)}) {
+		t.Fatal("a later promise is overlooked")
+	}
+	if m.Covers(Report{Epoch: won.Epoch, Bound: won.Bound + 1}) {
+		t.Fatal("a higher bound is overlooked")
+	}
+	m.Promise(Claim{Epoch: won.Epoch.next(0)}, 0)
+	holder.Raise(timestamp.At(200))
+	if m.Covers(holder.Report(0)) {
+		t.Fatal("a mere promise passes for being above the holder's bounds")
+	}
+}

@@ -41,3 +41,25 @@ func TestEachMissingRuleGivesAWrongTimestamp(t *testing.T) {
 		})
 	}
 }
+
+func TestEachLapseAboutDoubtedVotersIsCaught(t *testing.T) {
+	const pkg = "internal/consensus/lease"
+	for _, m := range []struct{ name, old, new, says string }{
+		{"promise-kept", "slices.Contains(m.claim.promised, voter)", "false", "doubted word"},
+		{"bound-kept", "delete(m.tenure.noted, voter)", "", "doubted word"},
+		{"copy-counts", "m.highest = max(m.highest, r.Epoch)",
+			"if m.tenure != nil { m.tenure.noted[from] = r.Bound }", "doubted word"},
+		{"epoch-not-copied", "m.enter(r.Epoch)", "", "not been copied"},
+		{"bound-not-copied", "m.bound = max(m.bound, r.Bound)", "", "not been copied"},
+		{"claim-covered", "max(r.Epoch, r.Claims)", "r.Epoch", "open claim"},
+		{"promise-covered", "max(r.Epoch, r.Claims)", "r.Claims", "later promise"},
+		{"bound-covered", "r.Bound <= m.bound", "true", "higher bound"},
+		{"promise-covers", "m.holder != 0 && ", "", "mere promise"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: pkg + "/member.go", Old: m.old, New: m.new}
+			mutant.Caught(t, "./"+pkg, "MayBeForgotten|Cover", m.says, edit)
+		})
+	}
+}
