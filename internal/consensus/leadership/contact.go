@@ -41,6 +41,18 @@ type contact struct {
 	pauses [2]time.Duration
 }
 
+// nap is a pause that is too short to end a contact. It may still be one part of a rollback, after
+// which the clock was set forward only part of the way. The rest then shows as a shift.
+type nap struct{ length, endedAt time.Duration }
+
+// napped is zero once every contact from before the last nap has been measured again, or has ended.
+func (n *Node) napped() time.Duration {
+	if n.Now-n.nap.endedAt > maxGap {
+		return 0
+	}
+	return n.nap.length
+}
+
 func (n *Node) ran() time.Duration { return n.Now - n.paused }
 
 func (n *Node) isInContact(p *peer) bool {
@@ -54,8 +66,9 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	roundTrip := (n.Now - m.Echo - m.EchoAge).Abs()
 	offset := m.Sent - m.Paused - n.ran()
 	pauses := [2]time.Duration{n.paused, m.Paused}
+	forgettable := max(n.napped()+offset-c.offset, m.Napped+c.offset-offset)
 	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
-		(offset-c.offset).Abs() < maxShift
+		(offset-c.offset).Abs() < maxShift && forgettable <= maxGap
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift
 	}

@@ -123,6 +123,7 @@ type Node struct {
 	// wrote the disk, if it has kept that one's voter ID (contact.go).
 	paused    time.Duration
 	inherited Moment
+	nap       nap
 	knows     knowledge
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
@@ -287,9 +288,12 @@ func (n *Node) advanceTime(t Time) {
 		}
 		if pause > maxGap {
 			n.paused += pause
+		} else if pause > longPause {
+			n.nap = nap{max(pause, n.napped()), t.Now}
 		}
 		if pause > longPause {
 			n.clock.Skip(pause)
+			n.supportEnd = 0 // Its replies now tell a wrong time (putback.go).
 			n.wokeAt = t.Now
 			n.wakingUntil = t.Now + upWithin
 		}

@@ -50,6 +50,9 @@ func (w *reportedFence) heardFutureOf(grant *PollReply) bool {
 // showsRollback says whether either the grant or the reply comes from a member that was put back.
 // A follower that was may have forgotten the vote with which it deposed the grant's leader. And one
 // that is still in an earlier era has no reading of that leader's own clock.
+//
+// The other of the two must tell the right time. So a member whose clock leaves out a pause neither
+// grants nor supports a grant, until the wall clocks or a leader have corrected it.
 func (w *reportedFence) showsRollback(grant *PollReply, age time.Duration) bool {
 	return w.heardFutureOf(grant) || timestamp.AreFarApart(w.clockMillis, grant.ClockMillis, age)
 }

@@ -38,6 +38,8 @@ const (
 	// supportFor is how long a follower's poll replies count after it has last checked a leader's
 	// clock. It outlasts an ordinary failover, and the leader's lease.
 	supportFor = time.Second
+	// A leader's time is taken as it is from a message that took up to promptRoundTrip.
+	promptRoundTrip = 50 * time.Millisecond
 	// maxSleptMillis is the most that a floor allows for a member's pauses.
 	maxSleptMillis = 60_000
 )
@@ -100,16 +102,26 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 		n.supportEnd = n.Now
 		return
 	}
-	if m.ClockMillis != 0 && n.learnFromLeader(p, m) {
+	awaitsWallClocks := m.SkippedMillis > 0 && !m.Leads
+	if m.ClockMillis != 0 && n.learnFromLeader(p, m) && !awaitsWallClocks {
 		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+		m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 	}
+}
+
+// ageOfReading is how many milliseconds a leader's clock has moved on since a late message, as far
+// as this member's own clock confirms that. Such a message would otherwise set that clock back.
+func (n *Node) ageOfReading(h Header, roundTrip time.Duration) int64 {
+	ownMillis := n.keptMillis() + n.sleptMillis()
+	lateMillis := (roundTrip - promptRoundTrip).Milliseconds()
+	return max(min(ownMillis-h.ClockMillis-h.SkippedMillis, lateMillis), 0)
 }
 
 // renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so
 // they must lapse too once no majority follows it, even if it has slept through its own end.
 func (n *Node) renewOwnSupport() {
-	if n.serving() {
+	if n.serving() && !n.awaitsWallClocks() {
 		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
 	}
 }

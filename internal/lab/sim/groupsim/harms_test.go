@@ -20,7 +20,7 @@ var harms = map[string][]string{
 		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",
 		"floor-by-the-own-clock", "support-for-ever",
 		"leaders-future-overlooked", "leaders-clock-not-kept", "leader-supports-for-ever",
-		"lacking-vote-leaves-no-list",
+		"lacking-vote-leaves-no-list", "nap-hides-a-rollback", "paused-leader-grants",
 		"restart-does-not-abstain", "no-era-for-a-floor", "holders-clock-not-kept",
 		"promise-below-the-time", "time-passes-the-limit",
 		"terms-confirmed-by-epochs",
@@ -75,6 +75,15 @@ var harms = map[string][]string{
 	"no answer within|needless election": {
 		"nobody-is-overruled",
 	},
+	"tells a time that has passed": {
+		"support-outlasts-a-pause", "paused-leader-supports", "paused-leader-is-followed",
+		"old-walls-deny-a-pause", "late-time-is-followed",
+	},
+	"is prolonged: true": {
+		"prolonged-for-ever", "prolonged-at-any-time", "prolonged-by-any-voter",
+		"prolonged-in-any-epoch",
+	},
+	"is prolonged: false":       {"support-not-prolonged"},
 	"has not stored the growth": {"fifth-vote-at-once"},
 	"they go on at":             {"no-floor-for-ids"},
 	"tocommit":                  {"lost-entries-overlooked"},
