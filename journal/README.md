@@ -193,6 +193,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |
+| [second-reading-of-doubt](runs/second-reading-of-doubt.md) | Rollbacks at the edges of the timing margins, and during slow elections. |
 | [second-reading-of-the-lease](runs/second-reading-of-the-lease.md) | Trials of the timestamp lease: restarts, changes of members, finalizing and rollbacks. |
 | [second-reading-of-letters](runs/second-reading-of-letters.md) | Trials of the letters between notaries, and of restores that name nodes as switched off. |
 | [second-reading-of-recovery](runs/second-reading-of-recovery.md) | Trials of a lost zone, of swapped addresses, and of ranges that stay quiesced after a restart. |
