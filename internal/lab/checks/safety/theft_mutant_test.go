@@ -47,7 +47,7 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 		{"a late proof counts", client, "TestALateProof", "client/verify.go",
 			"return errLateProof", "return nil", "got <nil>"},
 		{"a late proof is the relay's fault", client, "TestALateProof", "client/verify.go",
-			", errors.Is(why, errLateProof)", "", "the relay is banned"},
+			"return errLateProof", "return err", "and want its proof is too old"},
 		{"lateness excuses any proof", client, "TestALateProof", "client/verify.go",
 			" && verifyAt(timestamp.PromptAge) == nil", "", "never valid"},
 		{"a pass needs no vouchers", client, "TestAPassProvesNothing", "client/sharedpass.go",
