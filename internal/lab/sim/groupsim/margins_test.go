@@ -37,7 +37,8 @@ func TestAPausedLeaderIsNotConfirmedByAVoterFromBeforeThePause(t *testing.T) {
 // The machine is stopped for part of the snapshot's age, and its monotonic clock then goes on from
 // where it had stopped. So the rollback looks like a short pause and a small shift.
 func TestAClockThatLeavesOutTheStopDoesNotHideARollback(t *testing.T) {
-	const age, cut = 2050 * time.Millisecond, 200 * time.Millisecond
+	const age = 2050 * time.Millisecond
+	const cut = 200 * time.Millisecond
 	for stop := 400 * time.Millisecond; stop < 1200*time.Millisecond; stop += age / 10 {
 		for seed, level := range seedsAtEachLevel(2) {
 			w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(4 * time.Second) })
