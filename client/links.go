@@ -179,7 +179,7 @@ func (c *Client) start(ownZone zone.Name) {
 		RandomSeed: rand.Uint64(),
 		MinRetry:   c.minRetry,
 	})
-	if c.socket != nil {
+	if c.socket != nil && !c.polled {
 		go c.readDatagrams()
 	}
 	go c.review()
@@ -255,6 +255,9 @@ func (c *Client) review() {
 			return
 		case <-timer.C:
 			timer.Reset(gateway.ReviewEvery)
+		}
+		if c.polled && c.socket != nil {
+			c.readWaiting() // Nobody polls an idle client for the answers to its pings.
 		}
 		c.mu.Lock()
 		c.gateway.Review(c.now())

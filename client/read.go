@@ -54,11 +54,16 @@ func (c *Client) readIfOverdue(now time.Duration) time.Duration {
 	}
 	c.lookedAt = now
 	c.mu.Unlock()
+	c.readWaiting()
+	c.mu.Lock()
+	return c.now()
+}
+
+// readWaiting takes the datagrams that have arrived.
+func (c *Client) readWaiting() {
 	for range batch.Window { // A flood of datagrams must not keep a caller here.
 		if !c.readOne(c.socket) {
 			break
 		}
 	}
-	c.mu.Lock()
-	return c.now()
 }

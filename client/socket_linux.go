@@ -18,17 +18,27 @@ type socket struct {
 	mu sync.Mutex
 	fd uintptr
 
+	// conn is nil in a polled socket.
 	conn *net.UDPConn
 	raw  syscall.RawConn
 }
 
-func newSocket(conn *net.UDPConn) (*socket, error) {
+// newSocket takes conn over. A polled socket is withdrawn from epoll, and has no receive.
+func newSocket(conn *net.UDPConn, isPolled bool) (*socket, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
 	s := &socket{conn: conn, raw: raw}
-	return s, raw.Control(s.adopt)
+	if err := raw.Control(s.adopt); err != nil || !isPolled {
+		return s, err
+	}
+	defer conn.Close()
+	fd, _, errno := syscall.Syscall(syscall.SYS_FCNTL, s.fd, syscall.F_DUPFD_CLOEXEC, 0)
+	if errno != 0 {
+		return nil, errno
+	}
+	return &socket{fd: fd}, nil
 }
 
 // adopt also sets the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP
@@ -84,7 +94,12 @@ const noDescriptor = ^uintptr(0)
 // Close waits for receive to return.
 func (s *socket) Close() {
 	s.mu.Lock()
+	fd := s.fd
 	s.fd = noDescriptor
 	s.mu.Unlock()
+	if s.conn == nil {
+		_ = syscall.Close(int(fd)) // It fails only if the socket has been closed before.
+		return
+	}
 	s.conn.Close()
 }

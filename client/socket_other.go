@@ -11,7 +11,13 @@ import (
 // socket is the portable form of the one in socket_linux.go.
 type socket struct{ *net.UDPConn }
 
-func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn}, nil }
+func newSocket(conn *net.UDPConn, isPolled bool) (*socket, error) {
+	if isPolled {
+		conn.Close()
+		return nil, errors.New("a polled client needs Linux: leave out the option Polled")
+	}
+	return &socket{conn}, nil
+}
 
 // send may lose the datagram, as the network may.
 func (s *socket) send(datagram []byte, to netip.AddrPort) {

@@ -8,6 +8,7 @@ import "time"
 // calls, a Go timer is then a quarter of a call's cost, which an alarm saves. In a process that
 // makes many calls at once, a Go timer is the cheaper. See journal/cheaper-client.md.
 type waker struct {
+	// fire is nil in a polled client, whose waker only keeps the time.
 	fire  func()
 	timer *time.Timer
 	// alarm is made at its first use, and stays nil where there are none.
@@ -26,7 +27,8 @@ func newWaker(fire func()) waker {
 // set replaces the time at which to fire. maySleep says that the process may have nothing else to
 // do until then.
 func (w *waker) set(now, at time.Duration, maySleep bool) {
-	if at == w.at {
+	if at == w.at || w.fire == nil {
+		w.at = at
 		return
 	}
 	if maySleep && w.alarm == nil {
@@ -47,7 +49,7 @@ func (w *waker) set(now, at time.Duration, maySleep bool) {
 
 func (w *waker) stop() {
 	switch {
-	case w.at == 0: // Neither is set.
+	case w.at == 0 || w.fire == nil: // Neither is set.
 	case w.usesAlarm:
 		w.alarm.set(0)
 	default:

@@ -58,7 +58,7 @@ type benchAllCmd struct {
 	Callers   *int     `group:"The load" placeholder:"N" help:"The callers in a storm of lookups. The target is 2500."`
 	Skew      float64  `group:"The load" default:"1" help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
 	Burst     float64  `group:"The load" default:"3" help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
-	Client    string   `group:"The load" default:"meridian" enum:"meridian,pd" help:"Use Meridian's client, or TiKV's stock one: meridian or pd."`
+	Client    string   `group:"The load" default:"meridian" enum:"meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd."`
 	Workers   string   `group:"The load" type:"existingfile" placeholder:"FILE" help:"Run the gateways from this build of meridian-lab."`
 
 	Members     int          `group:"The servers" default:"3" help:"How many members the group has."`

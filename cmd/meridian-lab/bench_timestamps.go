@@ -18,7 +18,7 @@ type gatewayFlags struct {
 	Rate     float64 `default:"${rate}" help:"Requests a second over all gateways, such as 1.5e6."`
 	Skew     float64 `help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
 	Burst    float64 `help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
-	Client   string  `default:"meridian" enum:"meridian,pd" help:"Use Meridian's client, or TiKV's stock one: meridian or pd."`
+	Client   string  `default:"meridian" enum:"meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd."`
 }
 
 func (f gatewayFlags) plan() (load.Plan, error) {

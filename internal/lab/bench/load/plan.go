@@ -26,8 +26,9 @@ import (
 
 // The clients that a gateway can use.
 const (
-	OwnClient   = "meridian"
-	StockClient = "pd"
+	OwnClient    = "meridian"
+	PolledClient = "polled" // OwnClient with the option client.Polled.
+	StockClient  = "pd"
 )
 
 // Plan is a load on one machine.

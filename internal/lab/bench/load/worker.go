@@ -51,6 +51,7 @@ type worker struct {
 	// lookups counts the lookups that are waiting, and starting the gateways that are.
 	lookups, starting atomic.Int64
 	highest           *highest
+	poller            *poller    // It is nil unless the clients are polled.
 	spare             chan *tick // Ticks that have been sent, to be used again.
 
 	// scheduleMu guards the next four fields. The schedule is nil except while run is running.
@@ -111,6 +112,9 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 		spare:      make(chan *tick, 2),
 		alarms:     stock.Alarms(),
 	}
+	if s.Plan.Client == PolledClient {
+		w.poller = new(poller)
+	}
 	w.dial = s.Plan.dial
 	if w.dial == nil {
 		var err error
@@ -152,7 +156,7 @@ func (w *worker) close() {
 
 // run plays the schedule, with time zero at start, and emits every tick.
 func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) error {
-	timer, err := newPreciseTimer(w.share.Cores != nil)
+	timer, err := newPreciseTimer(w.spins())
 	if err != nil {
 		return err
 	}
@@ -219,16 +223,21 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 	}
 }
 
+func (w *worker) spins() bool { return w.share.Cores != nil || w.poller != nil }
+
 // sleep lets the clients run. The timer is read through the same poller as their sockets, so it is
 // noticed as late as an answer is. That lag is sampled once for every requestsPerSample requests.
 func (w *worker) sleep(timer *preciseTimer, pause time.Duration) error {
 	const requestsPerSample = 32
 	wakeAt := time.Since(w.start)
-	if w.share.Cores == nil {
+	if !w.spins() {
 		wakeAt += pause
 	}
 	w.scheduleMu.Unlock()
 	err := timer.sleep(pause)
+	if w.poller != nil {
+		w.poller.sweep(w.start)
+	}
 	w.scheduleMu.Lock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
