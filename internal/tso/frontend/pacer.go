@@ -72,6 +72,7 @@ type pacer struct {
 	roundAt   time.Duration
 	lastDelay time.Duration
 	calm      int
+	surge     surge
 	// shares holds moving sums (EWMA) of each bucket's messages.
 	shares [buckets]float64
 	// perS is the rate of messages, and peakPerS the highest of late.
@@ -117,6 +118,7 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 		p.reports[bucket].reported += r.reported
 		p.reports[bucket].squares += r.squares
 	}
+	p.followSurge(now, own, napping)
 	*own = reports{}
 	length := now - p.roundAt
 	if length < max(p.current(), minRound) {

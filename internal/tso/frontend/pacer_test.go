@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"container/heap"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,6 +26,9 @@ type fleet struct {
 	unpaced bool
 	// hidden puts the queue where the frontend cannot see it, as in a network card.
 	hidden bool
+	// service, if set, replaces simulatedService. With isUneven, requests follow Zipf's law.
+	service  time.Duration
+	isUneven bool
 
 	now, busyUntil time.Duration
 	timers         timers
@@ -83,7 +88,11 @@ func (f *fleet) p99(from, to time.Duration) time.Duration {
 	f.measureFrom = from
 	var arrive func()
 	arrive = func() {
-		g := f.gateway(random.IntN(f.active(f.now)))
+		i := random.IntN(f.active(f.now))
+		if f.isUneven {
+			i = int(math.Pow(float64(f.active(f.now)), random.Float64()))
+		}
+		g := f.gateway(i)
 		g.queue.Add(f.now, 1, f.now)
 		f.ask(g)
 		gap := time.Duration(random.ExpFloat64() / f.perS(f.now) * float64(time.Second))
@@ -117,7 +126,7 @@ func (f *fleet) ask(g *simulatedGateway) {
 		delay := g.path.Report()
 		g.askedAt = f.now
 		f.at(f.now+f.path(f.now), func() {
-			f.busyUntil = max(f.busyUntil, f.now) + simulatedService
+			f.busyUntil = max(f.busyUntil, f.now) + cmp.Or(f.service, simulatedService)
 			inSocket := f.busyUntil - f.now
 			if f.hidden || inSocket < udp.Burst*simulatedService {
 				inSocket = 0
@@ -310,5 +319,25 @@ func TestAFrontendSaysItIsOverloadedOnlyWhileThatLasts(t *testing.T) {
 	}
 	if hold(0, overloadedAfter) {
 		t.Error("it is still reported after it has passed")
+	}
+}
+
+// This is a third of the target's load, whose bursts take a round of about 8 ms.
+func TestAShortBurstIsPacedBeforeItIsOver(t *testing.T) {
+	t.Parallel()
+	f := busyFleet()
+	f.service = 3850 * time.Nanosecond
+	f.isUneven = true
+	f.active = func(time.Duration) int { return 3333 }
+	f.perS = func(now time.Duration) float64 {
+		if now%(250*time.Millisecond) < 50*time.Millisecond {
+			return 1_185_000
+		}
+		return 395_000
+	}
+	p99 := f.p99(250*time.Millisecond, 1250*time.Millisecond)
+	t.Logf("the median is %v, and the p99 %v", f.waits[len(f.waits)/2], p99)
+	if p99 > 11500*time.Microsecond {
+		t.Error("the interval rises too slowly")
 	}
 }
