@@ -103,7 +103,11 @@ func (f Frame) Number() (uint64, bool) {
 }
 
 // seal protects one direction of a session's datagrams with AES-GCM. The zero seal is plaintext.
-type seal struct{ aead cipher.AEAD }
+type seal struct {
+	aead cipher.AEAD
+	// memory is that of aead, for Session.Warm.
+	memory []byte
+}
 
 func newSeal(key []byte) (seal, error) {
 	block, err := aes.NewCipher(key)
@@ -111,7 +115,7 @@ func newSeal(key []byte) (seal, error) {
 		return seal{}, err
 	}
 	aead, err := cipher.NewGCM(block)
-	return seal{aead}, err
+	return seal{aead, memoryOf(aead)}, err
 }
 
 // nonce returns the GCM nonce for a frame: its kind, three zero bytes, and its serial. A nonce must

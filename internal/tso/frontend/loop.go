@@ -62,6 +62,8 @@ type loop struct {
 	moderation udp.Moderation
 	// answered counts the datagrams that the present pass has sent to gateways.
 	answered int
+	// warmed is written by warmSessions, and never read.
+	warmed byte
 
 	// now is read again after each read from a socket or the inbox. That matters for safety: a
 	// member's reply to a poll must be based on a time after the poll arrived.
@@ -246,6 +248,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 	if n == 0 {
 		return
 	}
+	l.warmSessions(n)
 	isAfterPause := l.pauses.sawPause(l.now, inSocket)
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
