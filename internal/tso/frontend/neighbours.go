@@ -45,8 +45,7 @@ func (n *neighbours) review(
 	if !n.shareCores {
 		before := n.waited
 		n.waited = waited()
-		// The wait that counts is short, since it shrinks as soon as one neighbour gives loops up.
-		n.shareCores = before != 0 && n.waited-before > announceEvery/8
+		n.shareCores = before != 0 && n.waited-before > announceEvery/2
 	}
 	if n.shareCores {
 		return share

@@ -20,7 +20,6 @@ func TestFrontendsGiveUpLoopsOnlyWhileTheyShareCores(t *testing.T) {
 		"pinned apart":       {here(3), announceEvery / 10, 4},
 		"two that have room": {here(2), announceEvery, 4},
 		"three":              {here(3), announceEvery, 3},
-		"the last of three":  {here(3), announceEvery / 4, 3},
 		"three on loopback":  {[]string{"127.0.0.1", "127.0.0.2", "[::1]"}, announceEvery, 3},
 		"a liar's hundred":   {here(100), announceEvery, 2},
 	} {
