@@ -1,7 +1,7 @@
 # The target's load: what limits 10,000 uneven gateways
 
 **Summary.** At the target's load the p99 was 24 to 34 ms, and we blamed the generator. With a cheaper client under it, the limit proved to be the members, and a pacer that
-took a whole burst to react. The pacer now reacts within milliseconds and the loops prefetch their sessions, but **the target of 10 ms is not met.**
+took a whole burst to react. The pacer now reacts within milliseconds and the loops prefetch their sessions, but the gain is within the noise, and **the target of 10 ms is not met.**
 
 ## Conditions
 
@@ -56,7 +56,7 @@ A fixed least interval of 3.5, 5 or 7 ms gave 18.3, 17.8 and 21.6 ms on the firs
 
 ## The p99.9 of the even load
 
-It had [risen since 0.1.1](everything-at-once.md), and we suspected the leader's share of the gateways. It is the number of loops.
+It had [risen since 0.1.1](everything-at-once.md), and we suspected the leader's share of the gateways. The number of loops seems to matter more.
 
 | single runs, default client | p99, ms | p99.9, ms | the slowest 1% of batches were held for this long at their p90, ms |
 |---|---|---|---|
@@ -65,11 +65,32 @@ It had [risen since 0.1.1](everything-at-once.md), and we suspected the leader's
 | C | 5.2 | 8.8 | 1.8 |
 | B and C | 4.7 | 6.8 | 2.1 |
 
-Members that share cores should have gone down to three loops by themselves. We think that once one had, the others waited too little for cores to follow. A quarter of that wait now suffices.
+Members that share cores should have gone down to three loops by themselves. We guessed that once one had, the others waited too little for cores to follow. The commit
+"frontend: let the last of several neighbours give up loops too" tried that, showed no clear gain below, and was reverted. **The regression stands.**
+
+## Before and after
+
+The two builds alternated on a third VM, for 4 s a run. "After" has A, D, that commit, and the mended `Poll`. The host grew quieter from run to run, which favours "after", and **the default client's gain lies within the
+range of the runs before.** Our script cut off each run's count of wrong answers, so these runs must be repeated before they count.
+
+| load and figure, in ms | before | after |
+|---|---|---|
+| target, default client: p99 | 25.6, 22.1, 16.0 | 22.1, 21.4, 13.7 |
+| the same: p50 | 6.5, 4.8, 2.8 | 3.4, 3.4, 2.5 |
+| the same: p99.9 | 33.8, 28.8, 21.1 | 39.9, 29.3, 22.0 |
+| target, polled client: p99 | | 13.1, 16.9, 17.2 |
+| the same with AF_XDP | | 12.5 |
+| target with 200,000 ranges and lookups, default client: p99 | 36 | **297** |
+| the same, polled client | | 16 |
+| even, default client: p99 | 7.0, 6.1, 4.8 | 6.1, 4.6, 5.7 |
+| the same: p99.9 | 11.8, 11.2, 8.7 | 10.0, 7.8, 10.1 |
+
+A bare UDP counter on the same cores, without TLS or pacing, answered 1.34 to 1.41 million messages a second, where the members answer 0.8 to 1.1 million. At 1.5 million even requests a second, its p99 was 4.6, 3.8
+and 5.3 ms for 2,500 gateways, and 23, 19 and 20 ms for 10,000.
 
 ## What is open
 
-- **Spells of 180 to 360 ms with no fault** came in 4 of 14 runs without A, and in none of 7 with it. In the two that were traced, nine in ten of the slowest batches had been retried, and one member answered a quarter of its usual rate. We did not find what starts them.
+- **Spells of 180 to 360 ms with no fault** came in 4 of 14 runs without A, and in 1 of 16 with it. In the two that were traced, nine in ten of the slowest batches had been retried, and one member answered a quarter of its usual rate. We did not find what starts them.
 - Every run's p99 falls for its first six seconds, from 30 to 60 ms to between 11 and 18. Short runs include some of that. The fault in `Poll`, and gateways that are still opening their third session, are the suspects.
 - Lookups cost the members over a fifth of their messages.
 - Stock clients, the busy gateway and the nap off peak were not worked on.
