@@ -3,8 +3,8 @@ package fastlane
 // Each Lookup that a gateway sends to the leader costs it three packets. A relay can merge those of
 // all its gateways, but a stolen one could invent routes. So a Lookup for a relay begins with a
 // ticket, which names the gateway's own session with the leader, and has a nonce. The leader ends
-// its answer with a tag over the ticket, the keys and the routes, under a key from that session's
-// TLS handshake. The relay can then withhold an answer, but can neither change nor replay one.
+// its answer with a tag over the ticket, the keys and all of the answer, under a key from that
+// session's TLS handshake. The relay can then withhold an answer, but not change or replay one.
 
 import (
 	"context"
@@ -42,7 +42,7 @@ func (c *Calls) LookUpThrough(ctx context.Context, relay *Calls, keys []byte) ([
 		return nil, err
 	}
 	routes := tagged[:max(len(tagged)-lookupTagBytes, 0)]
-	tag, err := c.session.LookupTag(body, routes)
+	tag, err := c.session.LookupTag(body, LookupAnswered, routes)
 	if err != nil || !hmac.Equal(tag, tagged[len(routes):]) {
 		return nil, errUntagged
 	}
@@ -59,8 +59,8 @@ func SplitTicket(body []byte) (session uint64, keys []byte, hasTicket bool) {
 	return le.Uint64(ticket), in.Rest, true
 }
 
-// LookupTag is HMAC-SHA256 of a Lookup's whole body and its routes. In plaintext its key is empty.
-func (s *Session) LookupTag(body, routes []byte) (tag []byte, err error) {
+// LookupTag is HMAC-SHA256 of a Lookup's whole body and its answer. In plaintext its key is empty.
+func (s *Session) LookupTag(body []byte, outcome byte, routes []byte) (tag []byte, err error) {
 	var key []byte
 	if state := stateOf(s.conn); state != nil {
 		key, err = state.ExportKeyingMaterial(lookupKeyLabel, nil, sha256.Size)
@@ -70,6 +70,7 @@ func (s *Session) LookupTag(body, routes []byte) (tag []byte, err error) {
 	}
 	mac := hmac.New(sha256.New, key)
 	mac.Write(AppendKey(nil, body))
+	mac.Write([]byte{outcome})
 	mac.Write(routes)
 	return mac.Sum(nil)[:lookupTagBytes], nil
 }

@@ -46,7 +46,7 @@ func TestARelayCanPassOnOnlyTheLeadersAnswerToThisLookup(t *testing.T) {
 	leader := &Calls{session: own}
 	keys := AppendKey(nil, []byte("key"))
 	answer := func(by *Session, body []byte) []byte {
-		tag, _ := by.LookupTag(body, []byte("route"))
+		tag, _ := by.LookupTag(body, LookupAnswered, []byte("route"))
 		return append([]byte("route"), tag...)
 	}
 	var earlier []byte
@@ -62,6 +62,10 @@ func TestARelayCanPassOnOnlyTheLeadersAnswerToThisLookup(t *testing.T) {
 		"an earlier answer": func([]byte) []byte { return earlier },
 		"changed routes":    func(body []byte) []byte { return answer(atLeader, body)[1:] },
 		"its own tag":       func(body []byte) []byte { return answer(thiefsAtLeader, body) },
+		"a refusal as routes": func(body []byte) []byte {
+			tag, _ := atLeader.LookupTag(body, LookupRefused, []byte("busy"))
+			return append([]byte("busy"), tag...)
+		},
 		"the answer for other keys": func(body []byte) []byte {
 			return answer(atLeader, append(slices.Clone(body), 0))
 		},

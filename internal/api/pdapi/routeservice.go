@@ -143,8 +143,9 @@ func answerFrames(source RouteSource, sessions Sessions, request []byte) (answer
 func (find Sessions) withTag(frame, answer []byte) []byte {
 	id, _, hasTicket := fastlane.SplitTicket(frame)
 	if session := find(id); hasTicket && session != nil {
-		routes := answer[len(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered)):]
-		if tag, err := session.LookupTag(frame, routes); err == nil {
+		routesAt := len(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
+		outcome := answer[routesAt-1]
+		if tag, err := session.LookupTag(frame, outcome, answer[routesAt:]); err == nil {
 			return append(answer, tag...)
 		}
 	}

@@ -30,6 +30,8 @@ func TestMutantsOfTheGuardsAgainstStormsAreCaught(t *testing.T) {
 			"rand.Read(ticket[8:])", "rand.Read(nil)", "an earlier answer"},
 		"a tag leaves the routes out": {"TestARelayCanPassOn", tags,
 			"mac.Write(routes)", "", "changed routes"},
+		"a tag leaves the outcome out": {"TestARelayCanPassOn", tags,
+			"mac.Write([]byte{outcome})", "", "a refusal as routes"},
 		"a tag has no key": {"TestARelayCanPassOn", tags,
 			"sha256.New, key)", "sha256.New, key[:0])", "its own tag"},
 		"tunnels have no backoff": {"TestLateLookupsOpen", detours,
