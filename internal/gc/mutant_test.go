@@ -12,6 +12,7 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 	failover := tests{"./internal/placement", "TestANewLeaderWaitsForHolds"}
 	upgraded := tests{"./internal/placement", "TestAnUpgradedClusterKeepsOldVersions"}
 	stock := tests{"./internal/placement", "TestTheSafePointStaysBesideANode"}
+	joins := tests{"./internal/placement", "TestAStockNodeThatJoins"}
 	collector := tests{"./internal/store/collector", "Test"}
 	blocks := tests{"./internal/store/mvcc", "TestRowsAtRest"}
 	frontend := tests{"./internal/tso/frontend", "TestMembersDoNotKeepEachOthersHolds"}
@@ -44,6 +45,8 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 			"collects unasked"},
 		"stock nodes are overlooked": {stock, leader,
 			"hasStockNodes || err != nil", "hasStockNodes && err != nil", "a stock node may"},
+		"a stock node that joins is told the safe point": {joins, leader,
+			"safePoint <= record.MovedTo", "safePoint < record.MovedTo", "a stock node may"},
 		"members echo holds": {frontend, "internal/tso/frontend/holds.go",
 			"h.direct.Oldest(passOnFor)",
 			"h.direct.Oldest(passOnFor).Older(h.relayed.Oldest(passOnFor))", "has not lapsed"},

@@ -28,6 +28,8 @@ type gcRecord struct {
 	gc.Schedule
 	// HasRun says that a lifetime has ended. The storage nodes then resolve old locks themselves.
 	HasRun bool `json:"has_run,omitempty"`
+	// MovedTo is the last safe point that the lifetime has set. No client has vouched for it.
+	MovedTo uint64 `json:"moved_to,omitempty"`
 	// Cleared spares a new leader the search that its predecessor has ended. It counts only in the
 	// generation ClearedIn, since the storage nodes may have been restored too.
 	Cleared   uint64 `json:"cleared,omitempty"`
@@ -123,7 +125,11 @@ func (l *Leader) advanceSafePoint() error {
 		allowed := record.Advance(sample, l.member.OldestHold(record.Lapse()))
 		record.NoteCleared(timestamp.Timestamp(l.clearance.lastCleared()))
 		record.HasRun = record.HasRun || allowed != 0
+		former := points.Collected
 		points.raise(uint64(allowed))
+		if points.Collected > former {
+			record.MovedTo = points.Collected
+		}
 		err = l.commit(
 			map[string]any{gcKey: record, safePointsKey: points, uptimeKey: sample.Uptime})
 		if err == nil {
@@ -131,6 +137,26 @@ func (l *Leader) advanceSafePoint() error {
 		}
 		return err
 	})
+}
+
+// ResolvedSafePoint is SafePoint for a caller that may be a stock node, and so collect at once.
+// If one has joined since the lifetime moved the safe point, locks may be left below that. The call
+// is then refused, since a lower answer would have the safe point go back.
+func (l *Leader) ResolvedSafePoint(ctx context.Context) (uint64, error) {
+	safePoint, err := l.SafePoint(ctx)
+	if err != nil || safePoint <= l.clearance.lastCleared() {
+		return safePoint, err
+	}
+	record, err := l.gcRecord()
+	hasStockNodes, nodesErr := l.hasStockNodes()
+	if err != nil || nodesErr != nil {
+		return 0, cmp.Or(err, nodesErr)
+	}
+	if hasStockNodes && safePoint <= record.MovedTo {
+		return 0, fmt.Errorf("%w: locks may be left below the safe point, and a storage node "+
+			"is not meridian-store: remove that node, or call a client's GC", ErrRefused)
+	}
+	return safePoint, nil
 }
 
 func (l *Leader) logCleared(cleared uint64) error {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -172,5 +174,43 @@ func TestTheSafePointStaysBesideANodeThatSearchesForNoLocks(t *testing.T) {
 	s.runOwnNodes(6)
 	if s.after(20).SafePoint == 0 {
 		t.Error("the safe point does not follow the lifetime")
+	}
+}
+
+func TestAStockNodeThatJoinsIsToldNoSafePointWithLocksBelowIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	labtest.Must(t, s.shorten(0))
+	ask := func() *pdpb.GetGCSafePointResponse {
+		request := &pdpb.GetGCSafePointRequest{Header: header()}
+		answer, err := s.members[1].pd.GetGCSafePoint(s.ctx, request)
+		labtest.Must(t, err)
+		return answer
+	}
+	join := func(id uint64) (safePoint uint64) {
+		request := &pdpb.PutStoreRequest{Header: header(), Store: store(id)}
+		s.accepted(s.members[1].pd.PutStore(s.ctx, request))
+		if answer := ask(); answer.SafePoint != 0 || answer.Header.Error == nil {
+			t.Fatalf("a stock node may collect before the search for locks: %v", answer)
+		}
+		return uint64(s.after(1).SafePoint)
+	}
+	s.after(30)
+	s.failOver(0, 1)
+	moved := join(7)
+	_, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{
+		Node: 1, SafePoint: moved, Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	})
+	if answer := ask(); err != nil || answer.SafePoint != moved {
+		t.Errorf("a cleared safe point is withheld: %v, %v", answer, err)
+	}
+
+	s.runOwnNodes(7)
+	s.after(30)
+	raised, err := s.leader.RaiseSafePoint(s.ctx, join(8)+1)
+	if answer := ask(); err != nil || answer.SafePoint != raised {
+		t.Errorf("a safe point that a client has set is withheld: %v, %v", answer, err)
 	}
 }

@@ -8,7 +8,7 @@ commit record could go while another key was still locked. The safe point was se
 
 **Cause.** The argument for garbage collection assumed that every node waits for a safe point to be cleared.
 
-**Fix.** The lifetime has no effect while such a node is registered, and `meridian gc` says so. One that joins a cluster of `meridian-store` is still told the safe point
-of that moment, which may not be cleared yet.
+**Fix.** The lifetime has no effect while such a node is registered, and `meridian gc` says so. If one joins later, `GetGCSafePoint` is refused until the safe point
+is cleared, or a client has moved it further. Answering with the last cleared one was rejected: the safe point would go back, and tools would take older snapshots for readable.
 
-**Test.** `TestTheSafePointStaysBesideANodeThatSearchesForNoLocks` in `internal/placement`, with a mutant.
+**Test.** `TestTheSafePointStaysBesideANodeThatSearchesForNoLocks` and `TestAStockNodeThatJoinsIsToldNoSafePointWithLocksBelowIt` in `internal/placement`, each with a mutant.

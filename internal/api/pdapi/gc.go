@@ -16,9 +16,13 @@ func (p *Placement) GetGCSafePoint(
 ) (out *pdpb.GetGCSafePointResponse, err error) {
 	out = new(pdpb.GetGCSafePointResponse)
 	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
-		out.SafePoint, err = l.SafePoint(ctx)
 		report, reports := pdext.LockReportOf(r)
-		if err != nil || !reports || out.SafePoint == 0 {
+		if !reports {
+			out.SafePoint, err = l.ResolvedSafePoint(ctx)
+			return err
+		}
+		out.SafePoint, err = l.SafePoint(ctx)
+		if err != nil || out.SafePoint == 0 {
 			return err
 		}
 		clearance, err := l.ReportLocks(ctx, report)
