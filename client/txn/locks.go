@@ -49,11 +49,18 @@ type Status struct {
 // errForgotten says that a primary key has no record of a transaction, and may have collected it.
 var errForgotten = fmt.Errorf("%w: it began below the GC safe point", ErrUndetermined)
 
+// ActionRolledBackAcrossRebuild is how a storage node tells this client that a transaction counts
+// as rolled back, but that `meridian range recover` may have lost its commit.
+const ActionRolledBackAcrossRebuild kvrpcpb.Action = 7001
+
+var errRebuilt = fmt.Errorf("%w: `meridian range recover` has rebuilt its primary key",
+	ErrUndetermined)
+
 // TxnStatus says how a transaction has ended, as after ErrUndetermined. It takes the results of
 // Txn.StartTS and Txn.Primary, and any DB can be asked. Any other key than the primary can give a
 // false "rolled back". It rolls the transaction back if its primary lock is absent or has expired.
 //
-// It returns ErrUndetermined if garbage collection may have removed the record of a commit.
+// It returns ErrUndetermined if garbage collection or a rebuild may have removed a commit's record.
 func (db *DB) TxnStatus(
 	ctx context.Context, startTS client.Timestamp, primary []byte,
 ) (Status, error) {
@@ -61,17 +68,20 @@ func (db *DB) TxnStatus(
 	if err != nil {
 		return Status{}, err
 	}
-	status, _, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
+	status, action, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
 		PrimaryKey: primary, LockTs: uint64(startTS), CurrentTs: uint64(now),
 		RollbackIfNotExist: true,
 	})
+	if action == ActionRolledBackAcrossRebuild {
+		return Status{}, errRebuilt
+	}
 	return status, err
 }
 
-// askPrimary also says whether a pending transaction can now commit only above CallerStartTs.
+// askPrimary also returns what the question has done to the transaction.
 func (db *DB) askPrimary(
 	ctx context.Context, question kvrpcpb.CheckTxnStatusRequest,
-) (status Status, commitsLater bool, _ error) {
+) (status Status, action kvrpcpb.Action, _ error) {
 	question.VerifyIsPrimary = true
 	ask := func(ctx context.Context, to target) error {
 		request := question
@@ -86,8 +96,9 @@ func (db *DB) askPrimary(
 			return errForgotten
 		case reply.Error != nil:
 			return errorOf(reply.Error)
-		case reply.LockTtl != 0:
-			commitsLater = reply.Action == kvrpcpb.Action_MinCommitTSPushed
+		}
+		action = reply.Action
+		if reply.LockTtl != 0 {
 			return nil
 		}
 		status = Status{RolledBack, client.Timestamp(reply.CommitVersion)}
@@ -97,7 +108,7 @@ func (db *DB) askPrimary(
 		return nil
 	}
 	err := db.atLeader(ctx, db.rangeOf(question.PrimaryKey), ask)
-	return status, commitsLater, err
+	return status, action, err
 }
 
 // lockQuestion says what a caller wants of the transactions whose locks it has met.
@@ -176,11 +187,12 @@ func (db *DB) resolveOne(
 ) (isResolved, commitsLater bool, _ error) {
 	lock := locks[0]
 	ageMillis := now.Millis() - client.Timestamp(lock.LockVersion).Millis()
-	status, commitsLater, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
+	status, action, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
 		PrimaryKey: lock.PrimaryLock, LockTs: lock.LockVersion,
 		CallerStartTs: uint64(readTS), CurrentTs: uint64(now),
 		RollbackIfNotExist: ageMillis > 0 && uint64(ageMillis) > lock.LockTtl,
 	})
+	commitsLater = action == kvrpcpb.Action_MinCommitTSPushed
 	if errors.Is(err, errForgotten) {
 		// No version is collected while its transaction has a lock. So if these locks are still
 		// there, it never committed. If they are gone, a rollback changes nothing.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The version of a primary key is the only record of a commit. Below the GC safe point, a range
@@ -64,7 +66,19 @@ func (s *server) KvCheckTxnStatus(
 		}
 		result.Reply = &kvrpcpb.CheckTxnStatusResponse{Error: refusal}
 	}
+	if err == nil && req.LockTs < result.Rebuilt && isFromOwnClient(req.Context) {
+		doubtRollback(result.Reply)
+	}
 	return answer[kvrpcpb.CheckTxnStatusResponse](req.Context, result, err)
+}
+
+// doubtRollback marks a verdict of "rolled back". That still ends the transaction's locks, but its
+// other keys may have been committed, so it must not simply be run again.
+func doubtRollback(reply any) {
+	status, _ := reply.(*kvrpcpb.CheckTxnStatusResponse)
+	if status != nil && status.Error == nil && status.LockTtl == 0 && status.CommitVersion == 0 {
+		status.Action = txn.ActionRolledBackAcrossRebuild
+	}
 }
 
 func unknownOutcome(startTS uint64) *kvrpcpb.KeyError {

@@ -1,0 +1,50 @@
+package safety
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerline/meridian/client/txn"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// A gateway that hears "rolled back" pays again, although other ranges may have kept their half.
+func TestACommitThatARebuildHasLostIsNotCalledRolledBack(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	ctx := t.Context()
+	db := labtest.DB(t, s.Cluster)
+	pay := func(key string) (paid *txn.Txn) {
+		labtest.Await(t, func() error {
+			return db.Update(ctx, func(tx *txn.Txn) error {
+				paid = tx
+				tx.Put([]byte(key), []byte("paid"))
+				return nil
+			})
+		})
+		return paid
+	}
+	kept := pay("kept")
+	s.awaitQuiescence()
+	leader, _, followers := s.leaderOf("lost")
+	survivor := followers[0]
+	s.must(survivor.Stop())
+	lost := pay("lost")
+	gone := []*cluster.Node{leader, followers[1]}
+	for _, n := range gone {
+		n.Kill()
+	}
+	s.must(survivor.Start())
+	s.mustRecoverAll(s.recoverArgs(gone)[2:]...)
+
+	status, err := db.TxnStatus(ctx, kept.StartTS(), kept.Primary())
+	if err != nil || status.State != txn.Committed {
+		t.Errorf("a commit that the survivor has is called %v: %v", status.State, err)
+	}
+	for range 2 { // The first question leaves a rollback record.
+		status, err := db.TxnStatus(ctx, lost.StartTS(), lost.Primary())
+		if !errors.Is(err, txn.ErrUndetermined) {
+			t.Errorf("a commit that was lost is called %v: %v", status.State, err)
+		}
+	}
+}
