@@ -12,7 +12,27 @@ none of them until collection had passed. It ran for 200 s on five real nodes, w
 | two runs, one with TLS | 1,369 | 420 | 0 | 0 | 17 | 4 | 8 |
 
 None of the moves that it asked for succeeded. Torture with TLS and `--gc-lifetime 10s` (seed 294093466) had 262 changes of replicas, two recoveries and two restores in 282 s, and no violation. Nor had one of 153 s in plaintext (seed 3466303558), with failed zones, old disks and leaping clocks.
-Nothing here ran `range recover`, an upgrade or `client-go` beside collection.
+
+### Beside a rebuild, client-go and an upgrade
+
+Another model ran each of these to its end once, with scratch tests on real processes and a lifetime of 10 s.
+
+**`range recover`.** A survivor was killed while it had the locks of 16 transactions, which then committed. Collection passed, and the range's other two nodes were lost.
+
+| the survivor's lock was on | result |
+|---|---|
+| a secondary key, and the primary's record was left | committed in full |
+| a secondary key, and the primary's record was collected | That key lost its write. It was in a listed span, and `TxnStatus` said "undetermined". |
+| the primary key | That key lost its write, and was in a listed span. [`TxnStatus` said "rolled back"](../bugs/status-after-rebuild.md), which was a bug. |
+
+No key outside the spans lost a write. No lock stopped either client, and collection went on afterwards.
+
+**`client-go`,** in plaintext for 90 s. A fifth of its prewrites and commits stalled for up to 35 s, half of those with the reply lost. Half of the commits of secondary keys were dropped,
+primary keys were deleted at once, and a node was killed every 19 s. Of 695 transactions, 443 were confirmed, 243 failed and 9 were undetermined. None was torn or misreported.
+About 35 more had not returned 130 s later, and were neither traced nor judged. Of 1,096 late gets, batch gets and scans in both directions, 721 were right and 375 were refused as too old.
+
+**An upgrade from 0.1.1,** with TLS and load. There was no lifetime and no safe point after the roll, after finalizing with `gc set --max-hold` and a purge of all routes, or after a restore of 0.1.1's backup.
+A lifetime was refused before finalizing. An old version stayed readable until 15.6 s after one was set.
 
 ## The rule of doubt
 
@@ -30,5 +50,5 @@ Most rounds ended in a floor's term, and the floors did not add up. The minority
 
 ## Merged lookups
 
-These were only read. The tag covers a fresh nonce, the keys and the routes, and a `Refresh` joins only a frame that has yet to be sent. The tag leaves out the
-answer's outcome. That is safe only because the leader never tags a refusal, whose words a relay could otherwise pass off as routes.
+These were only read. The tag covers a fresh nonce, the keys and the routes, and a `Refresh` joins only a frame that has yet to be sent. The tag left out the
+answer's outcome. That was safe only because the leader never tags a refusal, whose words a relay could otherwise pass off as routes. It now covers the outcome.
