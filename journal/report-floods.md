@@ -104,3 +104,18 @@ They cannot be compared, since the machine was far more crowded in the second: r
 Nine real nodes with 36,000 replicas each, on three shared cores, took about 25 s to elect leaders for a frozen zone's idle ranges, before and after the first run's changes.
 After the thaw, `status` called up to 95,000 of the 108,000 ranges unknown, and still 75,000 when the run ended 35 s later. A returning node has all its replicas woken, 512 at a time, which is the likely cause.
 The thaw was not run on the older build.
+
+The last build was also run once at each full size, side by side on 32 cores, with 500 gateways, 5,000 lookups a second and the members on 10 cores.
+The machine waited 653 processor seconds for its host in 217 s, so the times are upper bounds. No older build was run beside it, and no answer was wrong.
+
+| figure | 4 million on 500 nodes | 2 million on 1,000 nodes |
+|---|---|---|
+| First reports, s | 88 | 39 |
+| All fresh after a failover, s | 0.57 | 1.03 |
+| Routes after a cold start, s | 39 | 22 |
+| The slowest `status` beside a dead zone, s | 0.9 | 0.7 |
+| The slowest lookup beside it, s | 0.8 | 0.8 |
+| Elections in the first reports, or beside the dead zone | 0 | 0 |
+
+First reports and cold starts took longer than in [the earlier runs](millions-of-ranges.md#figures), which had no lookups. These runs cannot tell whether the host or the
+changes are to blame. Both met their time limit before all new leaders had routes, and so did a third, before 10 million ranges had reported.
