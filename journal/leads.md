@@ -259,6 +259,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
 - `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
 - No model has the doubt about [absent voters](bugs/put-back-voter.md), and `TestRollbackStorms` has no hung disks or changes of members.
+- [Four corners](runs/second-reading-of-doubt.md#not-settled) of a rollback beside a pause have only been read.
 - Writing 1,000 keys in 1,000 ranges takes 3.3 s, against 66 ms in one range. The likely cause is `requestsAtOnce` in `client/txn`.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
 - On an overloaded machine, a few seeds of the storage simulator [did not repeat their digests](taking-the-node-apart.md).

@@ -17,7 +17,7 @@
 
 1. A pause of over 0.2 s ends a member's support. A leader gets it back once a majority's wall clocks have been read since the pause, and nobody takes its time until then.
    A follower gets it back from the next heartbeat, and heartbeats that waited out the pause no longer set its clock back.
-2. A member tells its recent short pause, and a contact ends if that and the shift add up to over 1.5 s.
+2. A member tells its recent short pause, and a contact ends if that and the shift add up to over 1.35 s.
 
 **Cost.** A leader that still leads after such a pause grants again one round trip and a tick later. A holder that does not lead gives the lease up.
 

@@ -18,6 +18,9 @@ const (
 	maxGap = youngestSnapshot - maxRoundTrip
 	// maxShift is how late a message may be, or seem to be, and still belong to a contact.
 	maxShift = youngestSnapshot / 2
+	// maxForgettable bounds a nap and a shift together. A nap is measured only from the next tick,
+	// and the rest of the margin is for drift.
+	maxForgettable = maxGap - idleTickEvery - 50*time.Millisecond
 	// The offset follows a clock whose rate is wrong by up to 1 in driftDivisor.
 	driftDivisor = 8
 )
@@ -66,9 +69,9 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	roundTrip := (n.Now - m.Echo - m.EchoAge).Abs()
 	offset := m.Sent - m.Paused - n.ran()
 	pauses := [2]time.Duration{n.paused, m.Paused}
-	forgettable := max(n.napped()+offset-c.offset, m.Napped+c.offset-offset)
+	forgettable := max(n.napped()+offset+roundTrip-c.offset, m.Napped+c.offset-offset)
 	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
-		(offset-c.offset).Abs() < maxShift && forgettable <= maxGap
+		(offset-c.offset).Abs() < maxShift && forgettable <= maxForgettable
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift
 	}

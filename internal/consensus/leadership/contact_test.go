@@ -1,0 +1,68 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+)
+
+// contactEnd is one of two processes that follow their contact.
+type contactEnd struct {
+	Node
+	other peer
+	rate  float64
+}
+
+func (e *contactEnd) pass(d time.Duration) {
+	e.advanceTime(Time{Now: e.Now + time.Duration(float64(d)*e.rate)})
+	e.nextTick = e.Now + tickEvery
+}
+
+func (e *contactEnd) run(d time.Duration) {
+	for range d / tickEvery {
+		e.pass(tickEvery)
+	}
+}
+
+// hears says whether a message continues the contact. All of its round trip is on the way here.
+func (e *contactEnd) hears(from *contactEnd, delay time.Duration) bool {
+	since := e.other.contact.since
+	h := Header{Incarnation: 1, Sent: from.Now - delay, Paused: from.paused, Napped: from.napped()}
+	isOfContact := e.followContact(&e.other, Message{Header: h, Echo: e.Now - delay})
+	return isOfContact && e.other.contact.since == since
+}
+
+func contactOutlastsRollback(rate float64, setForward, delayBefore, delayAfter time.Duration) bool {
+	witness := &contactEnd{rate: rate}
+	victim := &contactEnd{rate: 1}
+	snapshot := &contactEnd{rate: 1}
+	for _, e := range []*contactEnd{witness, victim, snapshot} {
+		e.run(time.Second)
+	}
+	snapshot.hears(witness, delayBefore)
+	for range youngestSnapshot / pingEvery {
+		witness.run(pingEvery)
+		victim.run(pingEvery)
+		witness.hears(victim, delayBefore)
+	}
+	snapshot.pass(setForward)
+	snapshot.run(delayAfter + tickEvery)
+	witness.run(delayAfter + tickEvery)
+	return witness.hears(snapshot, delayAfter) || snapshot.hears(witness, delayAfter)
+}
+
+func TestTheYoungestSnapshotEndsAContactAtBothEnds(t *testing.T) {
+	delays := []time.Duration{0, maxRoundTrip / 2, maxRoundTrip}
+	for _, rate := range []float64{0.99, 1, 1.01} {
+		for _, before := range delays {
+			for _, after := range append(delays, 700*time.Millisecond, maxShift-tickEvery) {
+				for set := time.Duration(0); set <= youngestSnapshot; set += tickEvery {
+					if contactOutlastsRollback(rate, set, before, after) {
+						t.Errorf("at rate %v, with delays of %v and %v, it outlasts a clock that "+
+							"is set forward by %v", rate, before, after, set)
+						break
+					}
+				}
+			}
+		}
+	}
+}
