@@ -262,6 +262,19 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 		config := &tls.Config{Certificates: []tls.Certificate{*own}}
 		go server.Serve(tls.NewListener(robbed.listen(), config))
 		l.fault("a thief answers for a range that has left its node")
+		// The client must not find the next leader before it has reached the thief.
+		honest := stores[1:4]
+		if hasLaggard {
+			honest = honest[1:]
+		}
+		each(honest, (*machine).pause)
+		go func() {
+			for end := l.now() + 15*second; thief.lies.Load() == 0 && l.now() < end; {
+				time.Sleep(second / 10)
+			}
+			time.Sleep(second)
+			each(honest, (*machine).resume)
+		}()
 		l.hold(2*second, "the client finds its connection closed, and so will dial the thief")
 		l.retry("reading beside the thief", func() error {
 			sent := l.now()
@@ -269,11 +282,11 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 			l.compare(kindTheft, sent, "a key that has left the thief's node", string(value), "")
 			return err
 		})
+		server.Stop()
+		l.heal()
 		if thief.lies.Load() == 0 {
 			panic(abandoned{"harness", "the thief was not asked"})
 		}
-		server.Stop()
-		l.heal()
 		robbed.start()
 		l.insist("resume")
 		l.settleStores()

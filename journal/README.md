@@ -191,6 +191,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [torture-0.1.1](runs/torture-0.1.1.md) | Eight runs of 15 minutes, with three members and five, with and without TLS. |
 | [long-checks-0.1.1](runs/long-checks-0.1.1.md) | The race detector, fuzzers, models and simulators, and the tests on two cores. |
 | [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
+| [promise-check-of-routes-and-zones](runs/promise-check-of-routes-and-zones.md) | Its scenarios for the route feed, pins, zones and garbage collection, and what they found. |
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |

@@ -1037,3 +1037,8 @@ The same has since been done to `successor-believes-a-jump`, and `rival-leads-on
 `TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` failed, by [starved-transfers](bugs/starved-transfers.md). We first meant to replace it with a form in which a teller
 that has paid waits for the others. A second reader, a model, read that and found it less strict: it changes the load, and no longer sees the very thing that failed.
 So the old form stays, marked, as `TestNoTellerIsStarvedBesideAFarZone`. The new form runs beside it, and still catches a stuck account.
+
+## The planted route of the check
+
+The thief in `thief-replies` planted its route in `KvGet`, with which package `txn` no longer reads. It now does so in `KvBatchGet` too.
+Both assertions are unchanged ([the runs](runs/promise-check-of-routes-and-zones.md#controls)). This has had no second reading.
