@@ -205,6 +205,12 @@ func (p *Planner) voterToRemoveBeside(
 	if replica, _ := r.On(copied); replica.Learner {
 		joining = []*node{p.node(copied)}
 	}
+	if meant == 0 && slices.ContainsFunc(voters, missed) && p.allAwayMayReturn(r) {
+		// A move within one zone may have been cut short by the loss of another, with the leader.
+		if surplus := p.inOverfullZones(rule, voters, joining); len(surplus) > 0 {
+			voters = surplus
+		}
+	}
 	return slices.MinFunc(voters, func(a, b rangemap.Replica) int {
 		m := p.node(a.Node)
 		n := p.node(b.Node)
@@ -222,4 +228,21 @@ func (p *Planner) voterToRemoveBeside(
 			cmp.Compare(p.diskUse(n), p.diskUse(m)),
 			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
 	}).Node
+}
+
+// inOverfullZones returns the voters whose zones have more than the rule's count, if it has any.
+func (p *Planner) inOverfullZones(
+	rule *rule, voters []rangemap.Replica, joining []*node,
+) []rangemap.Replica {
+	held := map[*zoneState]int{}
+	for _, n := range joining {
+		held[n.zone]++
+	}
+	for _, voter := range voters {
+		held[p.node(voter.Node).zone]++
+	}
+	return slices.DeleteFunc(slices.Clone(voters), func(voter rangemap.Replica) bool {
+		z := p.node(voter.Node).zone
+		return len(rule.Zones) == 0 || held[z] <= rule.Zones[z.name]
+	})
 }

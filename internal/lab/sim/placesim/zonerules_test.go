@@ -212,3 +212,17 @@ func randomZoneScenario(seed uint64) string {
 	say("run 3h\nexpect repaired --within 1s\nexpect placed --within 1s\nexpect still --for 40m")
 	return text.String()
 }
+
+func TestAMoveThatAZonesLossCutsShortTakesNoReplicaFromThatZone(t *testing.T) {
+	w := begin(t, twoTwoOne+`
+		drain --node 3
+		run 500ms
+		coordinator stop
+		kill --zone 1
+		run 20s
+		coordinator start
+		run 10m`)
+	if replicas, _ := w.inZone(1); replicas != 2*900 {
+		t.Errorf("the zone that is away has lost %d replicas", 2*900-replicas)
+	}
+}
