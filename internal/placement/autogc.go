@@ -53,9 +53,9 @@ func (l *Leader) loadGC() error {
 }
 
 // addDefaultGC adds to the records that give a cluster its first range. Such a cluster has no old
-// versions that anyone could rely on, as an upgraded one may.
+// versions that anyone could rely on, as an upgraded or a restored one may.
 func (l *Leader) addDefaultGC(records map[string]any) {
-	if l.FormatLevel() >= autoGCLevel && l.member.Record(gcKey) == nil {
+	if l.FormatLevel() >= autoGCLevel && l.fence.Generation == 1 && l.member.Record(gcKey) == nil {
 		records[gcKey] = gcRecord{Schedule: gc.Schedule{Policy: gc.DefaultPolicy}}
 	}
 }
