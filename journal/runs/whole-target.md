@@ -91,3 +91,37 @@ The bank's 2,510 transfers and 18 snapshots were right, but **its final balances
 - After each change of leader, reports were taken at 300 a second, because waiting lookups starved them of the map's lock ([report-floods](../report-floods.md)).
 - So most lookups could not be answered, and [their repeats piled up](../bugs/piling-lookups.md).
 - Once the members' links were full, sessions ended, and the fleet's new connections kept them full. A member had 17,499, and the members could not call each other.
+
+## The third run: it held through single faults
+
+The build was that of "journal: record the second run on real machines", on as many machines, with the default waits. The first reports took about 80 s.
+No answer was wrong, in 1.19 billion timestamps, and in 20,632 transfers whose final balances were checked.
+
+| from, s | fault | p50, ms | p99, ms | stall, ms | longest time without a route, s | longest gap of one teller, s |
+|---|---|---|---|---|---|---|
+| 0 | none | 24 | 322 | 1,322 | 0.3 | 16 |
+| 24 | A follower loses power. | 22 | 122 | 352 | 0.2 | 13 |
+| 44 | A handover to that member. | 26 | 266 | 482 | **10.8** | 10 |
+| 54 | The leader is frozen for 5 s. | 27 | 373 | 1,964 | 0.8 | 6 |
+| 74 | A handover. | 26 | 237 | 2,691 | 0.4 | 9 |
+| 89 | The leader's link gains 20 ms. | 44 | 139 | 295 | 0.4 | 13 |
+| 119 | The relays cannot reach the leader. | 32 | 635 | 1,962 | 1.4 | 9 |
+| 144 | Half of the relays lose power. | 30 | 147 | 474 | 0.4 | |
+| 179 | Two members lose power for 10 s. | | | **94 s without a timestamp** | 101 | 200 |
+
+- The generator's own lag was 14 to 128 ms at the p99, and the machine with the busiest gateway may well decide these figures. On an ordinary one, the longest wait of a quiet second was 55 to 185 ms.
+- The bank made only about 115 of its 200 transfers a second, so its gaps show contention for busy accounts, and not the faults.
+- Some lookups waited for minutes throughout, and a tenth to a quarter were not made. We have not found out at which gateways.
+- **After the two members returned,** the fleet's connections kept the three from calling each other. They had begun to agree on the log, but the third member then started a recovery without them,
+  which ended the old generation and timed out. The zone's freeze, at 230 s, fell into that. A second recovery succeeded at 274 s.
+
+The load was then started afresh, before all ranges had reported again. Its p99 was 954 ms with no fault. **A zone without the leader was frozen for 40 s,** and the p99 rose to 2.5 s at once:
+the leader kept losing touch with its one remaining follower. Timestamps collapsed when the zone returned, and had not settled 160 s later. A node that was killed meanwhile was not repaired.
+
+## What is open
+
+- Nothing protects the members' own packets where the queue is ahead of their sockets. Every gateway still has a session with every member, and retries, hedges and lookups go there in any stall.
+  Where relays suffice, gateways should probably leave the members alone altogether.
+- An unattended recovery should not begin while all members are heard, and one that has ended the old generation should be repeated at once.
+- A member takes 24 to 33 s to load 4 million routes under load. Each election and each floor's term makes all ranges report again.
+- Not reached: a clean loss of the leader's zone, the repair of a node and of a rack, the faults of clocks and disks, a fleet's restart by itself, and 2+2+1.
