@@ -205,9 +205,11 @@ func (p *Planner) voterToRemoveBeside(
 	if replica, _ := r.On(copied); replica.Learner {
 		joining = []*node{p.node(copied)}
 	}
-	if meant == 0 && slices.ContainsFunc(voters, missed) && p.allAwayMayReturn(r) {
-		// A move within one zone may have been cut short by the loss of another, with the leader.
-		if surplus := p.inOverfullZones(rule, voters, joining); len(surplus) > 0 {
+	if slices.ContainsFunc(voters, missed) && p.allAwayMayReturn(r) {
+		// A move within one zone may have been cut short by the loss of another.
+		surplus := p.inOverfullZones(rule, voters, joining)
+		mayGo := func(voter rangemap.Replica) bool { return meant == 0 || voter.Node == meant }
+		if slices.ContainsFunc(surplus, mayGo) {
 			voters = surplus
 		}
 	}
