@@ -258,7 +258,9 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - Fifteen members on one core did not keep a leader under a light load. Each [gets a quarter of the time that it needs](run-queues.md#what-is-still-open).
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
 - `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
-- No model has the doubt about [absent voters](bugs/put-back-voter.md), and `TestRollbackStorms` has no hung disks or changes of members.
+- No storm of rollbacks changes the members.
+- On a crowded machine, `TestLookupsOfLongKeysLoseNoRange` failed once: 14 s after a node's death, the others' notaries still had it and not the spare, and a second death then paused a node for 25 s.
+- At one commit, a strained seed of the storage simulator used up its 2 GiB. It was making progress.
 - [Four corners](runs/second-reading-of-doubt.md#not-settled) of a rollback beside a pause have only been read.
 - Writing 1,000 keys in 1,000 ranges takes 3.3 s, against 66 ms in one range. The likely cause is `requestsAtOnce` in `client/txn`.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.

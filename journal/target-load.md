@@ -88,6 +88,23 @@ range of the runs before.** Our script cut off each run's count of wrong answers
 A bare UDP counter on the same cores, without TLS or pacing, answered 1.34 to 1.41 million messages a second, where the members answer 0.8 to 1.1 million. At 1.5 million even requests a second, its p99 was 4.6, 3.8
 and 5.3 ms for 2,500 gateways, and 23, 19 and 20 ms for 10,000.
 
+## All changes together
+
+These are three alternating runs of "journal: record the third run on real machines" and of c0d3ce96, each with its own generator, under TLS. No answer was wrong.
+
+| p99, ms | c0d3ce96 | now |
+|---|---|---|
+| the target's load, with routes and 200,000 ranges | 4,850, 30, 1,614 | 162, 35, 31 |
+| 2,500 even gateways | 5.0, 4.7, 5.2 | 5.6, 4.7, 4.9 |
+| 2,500 stock clients | 42, 44, 39 | **54, 48, 49: worse,** probably from [the turnstiles](run-queues.md) |
+
+A comparison with release 0.1.1, without TLS for that, met a starved host, whose processors waited for 9 to 92 s in a run. It shows no gain.
+
+| p99, ms | 0.1.1 | now |
+|---|---|---|
+| the target's load, without routes | 26, 24, 28 | 52, 336, 21 |
+| 2,500 even gateways | 6.5, 19, 6.1 | 48, 6.8, 7.9 |
+
 ## What is open
 
 - **Spells of 180 to 360 ms with no fault** came in 4 of 14 runs without A, and in 1 of 16 with it. In the two that were traced, nine in ten of the slowest batches had been retried, and one member answered a quarter of its usual rate. We did not find what starts them.
