@@ -56,3 +56,17 @@ These passed with the seed 2280540. The others were not run.
 - On dabb528e: `takeovers`, `storm-five`, `no-majority`, `recover`, `relay-links`, `relay-proofs`, `stolen-gateway`, `stolen-relay`, `stolen-store`, `ban-check`,
   `deposed-store`, `thief-replies`, `router-detour`, `memory-rolled-back`, `forked-log`, `only-voter-copied`, `recover-unreached` and `slow-reboot`.
 - On 57832f3c: the four of the roll, the three of clocks, `old-disk-three`, `old-disk-six`, `power-cut-zone`, `members-rolled-back` and `all-clear`.
+
+## The whole check, on f0535032
+
+The seed was 1888030991, with 26 scenarios at a time beside other tests, so the machine was overloaded. `many-ranges` and `padded-range` were not reached. Of the other 162, 154 passed.
+The eight were then replayed with the same seed, beside one other test. None of these findings has been traced, or has a marked test.
+
+| scenario | finding | on replay |
+|---|---|---|
+| `roll-majority` | `status` called timestamps unavailable while they flowed. | **It failed again,** seven times. |
+| `sites-leaders` | Writes stopped for 8 s beside a frozen zone. | **Another finding:** `status` was healthy while a range had 2+2+2 voters. |
+| `storm` | 868 timestamps were over 5 s behind the clock. Their order held. | passed |
+| `sites-cut-off`, `hung-disks` | Writes stopped for 5 to 6 s. | passed |
+| `false-routes`, `bad-entries` | The scenario never reached its fault. | passed |
+| `reboots` | Service resumed after 3 s, where 2 s are promised. | not awaited |
