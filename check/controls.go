@@ -99,6 +99,20 @@ var controls = map[string]func(r *record){
 		}
 		r.declare(clientServed, from, to)
 	},
+	"live/progress": func(r *record) {
+		r.declare(kindServed, r.end(), r.end()+longestStall+time.Millisecond)
+	},
+	"live/fairness": func(r *record) {
+		sent := r.end()
+		overtaker := op{Kind: kindPayment, Via: "another", Sent: sent, Got: sent, OK: true}
+		r.Ops = append(r.Ops, slices.Repeat([]op{overtaker}, mostOvertakers+1)...)
+		r.Ops = append(r.Ops, op{Kind: kindPayment, Sent: sent, Got: sent + longestStall + 1})
+	},
+	"live/shield": func(r *record) {
+		relayed := r.plant(op{Kind: kindSource, Key: "relay"})
+		r.declare(relaysSuffice, relayed.Sent, r.plant(op{Kind: kindSource, Key: "member"}).Got)
+	},
+	"P4/payments": func(r *record) { r.plant(r.plant(op{Kind: kindPayment, Value: 1 << 62})) },
 	"P4/idle-rival": func(r *record) {
 		o := r.plant(op{Kind: kindTry})
 		r.declare(rebuiltAway, o.Sent, o.Got)

@@ -51,11 +51,13 @@ func readFrame(conn net.Conn) []byte {
 }
 
 // open calls twice. The refusal of the first call names the robbed node's present incarnation.
-func (p falsePeer) open(purpose string) (conn net.Conn, err error) {
+// The first message goes with the hello, because the victim keeps only one connection for a node's
+// messages, and the robbed node soon dials again.
+func (p falsePeer) open(purpose string, first []byte) (conn net.Conn, err error) {
 	var welcome struct {
 		Memory struct{ Ticket json.RawMessage }
 	}
-	for range 2 {
+	for call := range 2 {
 		if conn != nil {
 			conn.Close()
 		}
@@ -68,6 +70,9 @@ func (p falsePeer) open(purpose string) (conn net.Conn, err error) {
 			"From": p.from, "To": p.to, "Purpose": purpose, "Ticket": welcome.Memory.Ticket})
 		_, _ = io.WriteString(conn, "MRST")
 		writeFrame(conn, hello)
+		if call == 1 {
+			writeMessage(conn, first)
+		}
 		err = json.Unmarshal(readFrame(conn), &welcome)
 	}
 	return conn, err
@@ -80,23 +85,23 @@ func (p falsePeer) commitEntry(r *metapb.Region, position uint64, entry []byte) 
 	for _, peer := range r.Peers {
 		replicas[peer.StoreId] = peer.Id
 	}
-	stream, err := p.open("stream")
+	manifest, _ := json.Marshal(map[string]any{"Shape": map[string]any{"Region": r},
+		"Index": position, "Term": position, "SenderTerm": position, "RecipientID": replicas[p.to]})
+	stream, err := p.open("stream", manifest)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	manifest, _ := json.Marshal(map[string]any{"Shape": map[string]any{"Region": r},
-		"Index": position, "Term": position, "SenderTerm": position, "RecipientID": replicas[p.to]})
-	writeMessage(stream, manifest)
 	readFrame(stream)
 	writeMessage(stream, nil)
 	if verdict := string(readFrame(stream)); !strings.HasSuffix(verdict, "held") {
 		return fmt.Errorf("the copy is answered with %q", verdict)
 	}
+	term := position + 1000 // The other replicas may have held elections since the copy.
 	body, _ := proto.Marshal(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(replicas[p.from]), To: new(replicas[p.to]),
-		Term: &position, LogTerm: &position, Index: &position, Commit: new(position + 1),
-		Entries: []*raftpb.Entry{{Term: &position, Index: new(position + 1), Data: entry}},
+		Term: &term, LogTerm: &position, Index: &position, Commit: new(position + 1),
+		Entries: []*raftpb.Entry{{Term: &term, Index: new(position + 1), Data: entry}},
 	})
 	const kindRaft = 1
 	var message []byte
@@ -105,12 +110,11 @@ func (p falsePeer) commitEntry(r *metapb.Region, position uint64, entry []byte) 
 	} {
 		message = endian.AppendUvarint(message, n)
 	}
-	messages, err := p.open("messages")
+	messages, err := p.open("messages", append(message, body...))
 	if err != nil {
 		return err
 	}
 	defer messages.Close()
-	writeMessage(messages, append(message, body...))
 	time.Sleep(second)
 	return nil
 }
@@ -139,6 +143,12 @@ func commitBadEntries(l *lab) {
 				&pdpb.GetRegionRequest{Header: header, RegionKey: fmt.Appendf(nil, "z%d/", i)})
 			if route.GetRegion() == nil {
 				return fmt.Errorf("there is no route: %v", err)
+			}
+			for _, peer := range route.Region.Peers {
+				// A voter may win an election, and fill the entry's place first. A learner cannot.
+				if position > 0 && peer.StoreId == p.to {
+					peer.Role = metapb.PeerRole_Learner
+				}
 			}
 			position += 1 << 20
 			l.fault("commit the entry %q on %s", entry, victim)

@@ -148,8 +148,8 @@ func (l *lab) newFeedThief(name, signer string, dropsSignature bool) *routeThief
 }
 
 // feedOnlyFrom says what is wrong with the routes that a new client takes from a thief, if any.
-func (l *lab) feedOnlyFrom(t *routeThief) (flaw string) {
-	ctx, cancel := context.WithTimeout(l.load, 4*second)
+func (l *lab) feedOnlyFrom(t *routeThief, limit time.Duration) (flaw string) {
+	ctx, cancel := context.WithTimeout(l.load, limit)
 	defer cancel()
 	before, err := l.direct.oracle.Timestamp(ctx)
 	if err != nil {
@@ -182,10 +182,13 @@ func flawOf(route *client.Route) string {
 
 // routeBeside runs a client that prefers the thief to the members, and must be served all the same.
 // It lives only until it has the feed and some lookups, because it soon learns to avoid the thief.
-func (l *lab) routeBeside(t *routeThief) {
+func (l *lab) routeBeside(t *routeThief, dialled func()) {
 	options := l.options("gateway",
 		client.Pinned(), client.WithoutDatagrams(), client.WithRouteFeed())
-	c, err := client.Dial(l.load, append([]string{t.addr}, l.seeds()...), options...)
+	dialling, giveUp := context.WithTimeout(l.load, long)
+	defer giveUp()
+	c, err := client.Dial(dialling, append([]string{t.addr}, l.seeds()...), options...)
+	dialled()
 	if err != nil {
 		return
 	}
@@ -214,8 +217,12 @@ func lieAboutRoutes(l *lab) {
 	l.issue("relay", "thief", clientsIP)
 	l.issue("member", trustedHolder, clientsIP)
 	control := l.newFeedThief("a forger with a member's key", trustedHolder, false)
+	// A client gets 4 s to believe a thief, or as much longer as the control has needed.
+	patience := 4 * second
+	began := l.now()
 	l.await("a forgery that is believed, as a control", func() string {
-		if l.feedOnlyFrom(control) == "" {
+		patience = max(patience, (l.now()-began)/2)
+		if l.feedOnlyFrom(control, patience) == "" {
 			return "it is not"
 		}
 		return ""
@@ -231,16 +238,34 @@ func lieAboutRoutes(l *lab) {
 		l.newRouteThief("forged lookups", fastlane.Lookup, nil, forgeLookup),
 		l.newRouteThief("replayed lookups", fastlane.Lookup, nil, replay()))
 	for _, t := range feeders {
-		l.every(second/4, func() { l.compare(kindTheft, l.now(), t.name, l.feedOnlyFrom(t), "") })
+		l.every(second/4, func() {
+			l.compare(kindTheft, l.now(), t.name, l.feedOnlyFrom(t, patience), "")
+		})
 	}
+	var isOver atomic.Bool
+	var clients sync.WaitGroup
 	for _, t := range thieves {
-		l.every(second/20, func() { l.routeBeside(t) })
+		clients.Go(func() {
+			for ; !isOver.Load(); time.Sleep(second / 20) {
+				l.routeBeside(t, func() {})
+			}
+		})
 	}
 	from := l.now()
 	l.holdUnderAttack("a thief lies about routes")
 	for _, t := range thieves {
 		l.addWindow(window{Fact: viaServed, Via: t.name, Why: "a theft", From: from, To: l.now()})
+	}
+	isOver.Store(true)
+	clients.Wait()
+	for _, t := range thieves {
 		l.await("lies in "+t.name+", as a control", func() string {
+			if t.lies.Load() < 3 {
+				// An idle client stays with a member if the thief is slow to welcome it. So this
+				// one reaches no member until it has a session.
+				each(l.members, func(m *machine) { m.drop("ip saddr " + clientsIP) })
+				l.routeBeside(t, l.heal)
+			}
 			if told := t.lies.Load(); told < 3 {
 				return fmt.Sprint("there were only ", told)
 			}

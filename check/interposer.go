@@ -15,6 +15,8 @@ import (
 // interposer is a falseFrontend that knows which request each answer is for.
 type interposer struct {
 	addr string
+	// from is the address from which it calls the honest server, or nil for any.
+	from net.Addr
 	// changeRequest may be nil. Both return the new body of a frame.
 	changeRequest func(request fastlane.Frame) []byte
 	changeAnswer  func(request, answer fastlane.Frame) []byte
@@ -27,15 +29,17 @@ func (l *lab) interpose(p *interposer, holder string, honest *machine) {
 	config := l.tlsConfig(holder)
 	listener := l.listenAs(holder)
 	p.addr = listener.Addr().String()
-	go func() {
-		for {
-			caller, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go p.serve(caller, honest.addr(), config)
+	go acceptAll(listener, func(caller net.Conn) { p.serve(caller, honest.addr(), config) })
+}
+
+func acceptAll(listener net.Listener, serve func(net.Conn)) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
 		}
-	}()
+		go serve(conn)
+	}
 }
 
 // exchangeID pairs a request with its answer. Asks and calls have separate serials.
@@ -52,7 +56,7 @@ func (p *interposer) serve(caller net.Conn, addr string, config *tls.Config) {
 	if err != nil || (!isSession && p.hidesMembers.Load()) {
 		return
 	}
-	server, err := tls.Dial("tcp", addr, config)
+	server, err := tls.DialWithDialer(&net.Dialer{LocalAddr: p.from}, "tcp", addr, config)
 	if err != nil {
 		return
 	}

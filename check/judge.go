@@ -61,6 +61,10 @@ var judges = []judge{
 	{"live/service", judgeService},
 	{"live/outage", judgeOutage},
 	{"live/client-outage", judgeClientService},
+	{"live/progress", judgeProgress},
+	{"live/fairness", judgeFairness},
+	{"live/shield", judgeShield},
+	{"P4/payments", judgeUnique(kindPayment)},
 	{"P4/idle-rival", judgeIdleRivals},
 	{"timing/reboot", judgeResumption},
 	{"timing/P8", judgeStalls},
@@ -439,6 +443,17 @@ func judgeOutage(r *record, fail failFunc) {
 			if w.Keys.holds(key) && gap > longestStall {
 				fail(w.From, "%s took no write for %v in %q", key, gap, w.Why)
 			}
+		}
+	}
+}
+
+func judgeProgress(r *record, fail failFunc) {
+	for _, w := range r.Windows {
+		if w.Fact != kindServed {
+			continue
+		}
+		if gap := longestGap(r.answered(kind(w.Via)), w.From, w.To); gap > longestStall {
+			fail(w.From, "no %s succeeded for %v in %q", w.Via, gap, w.Why)
 		}
 	}
 }

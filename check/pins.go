@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -220,7 +221,11 @@ func agreeToAll(_ any, stream grpc.ServerStream) error {
 
 // lieAfterMove moves a range off its leader while a client is idle. A thief then takes that node's
 // place. If hasLaggard is set, one of the other replicas has missed the move.
-func lieAfterMove(hasLaggard bool) func(*lab) {
+//
+// The client must not find the next leader before it has reached the thief. If pausesHonest is set,
+// the other replicas are paused until then. Otherwise only its reads of them are held back, so that
+// it hears them refuse its route.
+func lieAfterMove(hasLaggard, pausesHonest bool) func(*lab) {
 	return func(l *lab) {
 		stores := l.shuffled(l.stores)
 		robbed := stores[0]
@@ -237,7 +242,13 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 			l.operate(20*second, "range transfer --key %s --to %d", thiefsKey, nodes[0])
 			return "another node leads"
 		})
-		c := l.newDB()
+		var holdsReads atomic.Bool
+		c := l.newTappedDB(func(call nodeCall) error {
+			for holdsReads.Load() && call.addr != robbed.addr() && call.ctx.Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return call.send()
+		})
 		defer c.Close()
 		snapshot := c.Snapshot(client.Timestamp(l.timestamp(c)))
 		l.retry("reading honestly", func() error {
@@ -262,10 +273,13 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 		config := &tls.Config{Certificates: []tls.Certificate{*own}}
 		go server.Serve(tls.NewListener(robbed.listen(), config))
 		l.fault("a thief answers for a range that has left its node")
-		// The client must not find the next leader before it has reached the thief.
 		honest := stores[1:4]
 		if hasLaggard {
 			honest = honest[1:]
+		}
+		if !pausesHonest {
+			honest = nil
+			holdsReads.Store(true)
 		}
 		each(honest, (*machine).pause)
 		go func() {
@@ -274,6 +288,7 @@ func lieAfterMove(hasLaggard bool) func(*lab) {
 			}
 			time.Sleep(second)
 			each(honest, (*machine).resume)
+			holdsReads.Store(false)
 		}()
 		l.hold(2*second, "the client finds its connection closed, and so will dial the thief")
 		l.retry("reading beside the thief", func() error {

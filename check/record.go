@@ -47,6 +47,8 @@ const (
 	kindFed       kind = "fed"        // A Router had a new edition, whose date is Value.
 	kindCached    kind = "cached"     // That Router had a Route to Key, whose epoch is Value.
 	kindPin       kind = "pin"        // The node Via said that the Route to Key was pinned.
+	kindSource    kind = "source"     // A frontend with the role Key answered the gateway Via.
+	kindPayment   kind = "payment"    // A contended transaction raised the count of them to Value.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
@@ -109,6 +111,8 @@ const (
 	takenOver     fact = "taken over"      // One takeover is all that can move time ahead.
 	rebuiltAway   fact = "rebuilt away"    // The ranges of the node Via were rebuilt elsewhere.
 	fed           fact = "fed"             // A Router must keep getting editions of the route feed.
+	relaysSuffice fact = "relays suffice"  // A large fleet has four relays that work.
+	kindServed    fact = "kind served"     // Operations of the kind Via must keep succeeding.
 )
 
 // window is a period in which a fact held. It lies strictly inside the fault that caused it.

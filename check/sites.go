@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 )
 
 // The scenarios in this file follow docs/sites.md.
@@ -81,21 +84,57 @@ func (l *lab) spreads(zoneOf zoneMap) string {
 	found := map[string]bool{}
 	for _, r := range l.listRanges() {
 		counts, _ := zoneOf.voters(r)
-		found[fmt.Sprintf("%d+%d+%d", counts["east"], counts["west"], counts["far"])] = true
+		found[spreadOf(counts)] = true
 	}
 	return strings.Join(slices.Sorted(maps.Keys(found)), " ")
+}
+
+// quorumSpreads is spreads for each set of voters that must give a majority. A range has two such
+// sets while one replica replaces another, which `range list` does not tell apart.
+func (zoneOf zoneMap) quorumSpreads(routes []*pdpb.Region) string {
+	found := map[string]bool{}
+	inOneSet := []metapb.PeerRole{metapb.PeerRole_IncomingVoter, metapb.PeerRole_DemotingVoter}
+	for _, route := range routes {
+		for _, leftOut := range inOneSet {
+			counts := map[string]int{}
+			for _, peer := range route.Region.Peers {
+				if peer.Role != leftOut && peer.Role != metapb.PeerRole_Learner {
+					counts[zoneOf[peer.StoreId]]++
+				}
+			}
+			found[spreadOf(counts)] = true
+		}
+	}
+	return strings.Join(slices.Sorted(maps.Keys(found)), " ")
+}
+
+func spreadOf(counts map[string]int) string {
+	return fmt.Sprintf("%d+%d+%d", counts["east"], counts["west"], counts["far"])
 }
 
 // setRule does as docs/sites.md says. It repeats `status` until that is healthy and can lose any
 // zone. The rule must then be met.
 func (l *lab) setRule(line, spread string, replicas int) {
 	zoneOf := l.zonesOfNodes()
+	servers, header := l.coordinator()
 	l.fault("%s", line)
 	l.insist("%s", line)
 	l.replicas = replicas
 	sent := l.now()
 	l.awaitSpareZone()
-	l.compare(kindPlaced, sent, "the voters once status is healthy", l.spreads(zoneOf), spread)
+	l.await("scanning the routes", func() string {
+		for _, server := range servers {
+			//lint:ignore SA1019 Stock clients still make this call.
+			answer, _ := server.ScanRegions(l.load,
+				&pdpb.ScanRegionsRequest{Header: header, Limit: 100})
+			if len(answer.GetRegions()) >= registers {
+				l.compare(kindPlaced, sent, "the voters once status is healthy",
+					zoneOf.quorumSpreads(answer.Regions), spread)
+				return ""
+			}
+		}
+		return "no member gives them all"
+	})
 	l.await("meeting the rule", func() string {
 		if found := l.spreads(zoneOf); found != spread {
 			return "the voters are " + found

@@ -19,6 +19,7 @@ import (
 
 // nodeCall is a request that a client is about to send.
 type nodeCall struct {
+	ctx            context.Context
 	method, addr   string // The method is such as KvCommit.
 	request, reply any
 	// send makes the call for the client. deliver sends a copy, at any time, and drops the reply.
@@ -37,6 +38,7 @@ func (l *lab) newTappedDB(tap func(nodeCall) error) *txn.DB {
 		must(err)
 		addr := conn.Target()[strings.LastIndex(conn.Target(), "/")+1:]
 		return tap(nodeCall{
+			ctx:     ctx,
 			method:  path.Base(method),
 			addr:    addr,
 			request: request,

@@ -50,6 +50,9 @@ const (
 
 // detours is what a Router knows of the relays that the members have named.
 type detours struct {
+	// areBarred is nil in a Router that has no Client. See Client.barsDetours.
+	areBarred func() bool
+
 	mu sync.Mutex
 	// relays are in random order, so that Routers spread over them.
 	relays []string
@@ -68,6 +71,8 @@ type detours struct {
 	// directTriedAt is when a lookup last asked the members before the detour in use.
 	directTriedAt time.Time
 }
+
+func (d *detours) isBarred() bool { return d.areBarred != nil && d.areBarred() }
 
 func isDetour(addr string) bool { return strings.HasPrefix(addr, detourPrefix) }
 
@@ -132,6 +137,9 @@ func parseRelays(header string) (relays []string) {
 func (r *Router) watchRelays(ctx context.Context) {
 	for failures := 0; sleep(ctx, relaysPause); {
 		if at := r.polledAt.Load(); at != nil && time.Since(*at) < membersTimeout {
+			continue
+		}
+		if r.detours.isBarred() {
 			continue
 		}
 		addr := r.detours.toAsk(failures, r.seeds)
@@ -207,6 +215,9 @@ func (d *detours) addTo(order []string) []string {
 
 // search is called by lookups that wait. It returns a detour if one is due to be tried.
 func (d *detours) search() (addr string, isDue bool) {
+	if d.isBarred() {
+		return "", false
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.waitingSince.IsZero() {

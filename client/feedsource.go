@@ -26,6 +26,10 @@ const (
 	maxShunTime = 2 * time.Minute
 )
 
+// relayPatience is how long the relays may fail to bring an edition before a shielded member is
+// asked once. Routes are looked up meanwhile.
+const relayPatience = time.Minute
+
 var errNoFeedSource = errors.New(
 	"no member or relay that serves the route feed is in reach: those of release 0.1.1 do not")
 
@@ -34,6 +38,8 @@ type feedSource struct {
 	addr                string
 	calls               *fastlane.Calls
 	mustProve, isLeader bool
+	// isShielded marks a member that a large fleet must leave alone.
+	isShielded bool
 }
 
 // feedSources lists the sessions that are up now.
@@ -44,7 +50,8 @@ func (c *Client) feedSources() (sources []feedSource) {
 		s := sessionOf(f)
 		if s != nil && s.Calls != nil && s.Features&fastlane.FeatureFeed != 0 {
 			isLeader := f.Addr == c.sharing.leader
-			sources = append(sources, feedSource{f.Addr, s.Calls, s.MustProve, isLeader})
+			sources = append(sources,
+				feedSource{f.Addr, s.Calls, s.MustProve, isLeader, c.gateway.Shields(f)})
 		}
 	}
 	return sources
@@ -57,6 +64,8 @@ type feedSources struct {
 	guard   *guard
 	current string
 	shunned map[string]shunning
+	// memberDueAt is when a shielded member may be asked, unless a relay serves before then.
+	memberDueAt time.Time
 }
 
 type shunning struct {
@@ -68,10 +77,18 @@ type shunning struct {
 // in use. Chance decides the rest, which spreads a fleet.
 func (s *feedSources) choose() (feedSource, error) {
 	offered := s.offered()
+	now := time.Now()
+	if s.memberDueAt.IsZero() {
+		s.memberDueAt = now.Add(jitter(relayPatience))
+	}
+	if now.Before(s.memberDueAt) {
+		offered = slices.DeleteFunc(offered, func(f feedSource) bool { return f.isShielded })
+	} else {
+		s.memberDueAt = time.Time{}
+	}
 	if len(offered) == 0 {
 		return feedSource{}, errNoFeedSource
 	}
-	now := time.Now()
 	shunnedFor := func(source feedSource) time.Duration {
 		return max(s.shunned[source.addr].until.Sub(now), 0)
 	}
@@ -113,7 +130,10 @@ func (s *feedSources) shun(source feedSource) {
 	s.shunned = shunned
 }
 
-func (s *feedSources) forgive(source feedSource) { delete(s.shunned, source.addr) }
+func (s *feedSources) forgive(source feedSource) {
+	delete(s.shunned, source.addr)
+	s.memberDueAt = time.Time{}
+}
 
 // ask checks the server after each answer. A session stays open through a lapse, and takes a moment
 // to end after a revocation.

@@ -66,7 +66,7 @@ func (c *Client) seekKeyFor(
 	}
 	go func() {
 		if !c.watcher.NeedsTunnels() {
-			sleep(c.life, directKeyWait)
+			sleep(c.life, directKeyWait+2*dialGap(c.fleet()))
 		}
 		err := c.searchThrough(from.Addr, isFound)
 		c.mu.Lock()

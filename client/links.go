@@ -35,8 +35,6 @@ type links struct {
 	conns map[string]watchedConn
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
-	// mostMessages is the most messages a second that a member's roster has shown in all.
-	mostMessages int
 	// turnedAway is the latest reason that a frontend has given for refusing a session.
 	turnedAway error
 	// changed is closed by announceChange. It is nil while nobody waits for that.
@@ -261,6 +259,9 @@ func (c *Client) review() {
 		}
 		c.mu.Lock()
 		c.gateway.Review(c.now())
+		if c.gateway.IsStalled() {
+			c.sharing.inTouchAt = c.now()
+		}
 		c.mu.Unlock()
 	}
 }

@@ -242,6 +242,11 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 
 // mayBeQueued says that a lookup waits in a frame to the leader, which may only be busy.
 func (r *Router) mayBeQueued(pending map[string]int, waited time.Duration) bool {
+	for addr, copies := range pending {
+		if _, isOnlyWay := r.batches.session(addr).(*shieldedLookups); isOnlyWay && copies > 0 {
+			return true
+		}
+	}
 	leader := r.lookupOrder.namedLeader()
 	return pending[leader] > 0 && waited < r.batches.patienceWith(leader)
 }

@@ -2,7 +2,8 @@ package client
 
 // A Router that shares a Client's sessions asks members with fastlane.Lookup frames. It has one
 // under way at each, and the keys that are wanted meanwhile share the next. So the busier the
-// leader is, the more routes it gives for each frame.
+// leader is, the more routes it gives for each frame. Only if the keys that wait are too many for
+// one frame does it have several under way.
 
 import (
 	"context"
@@ -14,8 +15,15 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// maxBatchedKeyBytes leaves room in a frame for the key's length.
-const maxBatchedKeyBytes = fastlane.MaxCall - 2
+const (
+	// maxBatchedKeyBytes leaves room in a frame for the key's length.
+	maxBatchedKeyBytes = fastlane.MaxCall - 2
+	// Keys share a frame only as far as that leaves room for a ticket, which counts as a key.
+	maxSharedBytes = maxBatchedKeyBytes - fastlane.MaxTicketBytes
+	maxSharedKeys  = fastlane.MaxLookupKeys - 1
+	// maxOpenFrames leaves one of a session's places for a frame that has just been cancelled.
+	maxOpenFrames = fastlane.MaxOpenLookups - 1
+)
 
 // framePatience is about as long as an election takes, before which no other way could answer
 // either. A hedge ends at the same leader, so those of a fleet would overload one that is merely
@@ -30,8 +38,12 @@ type lookupBatches struct {
 	// sessionWith returns nil unless addr is a member whose session takes Lookups. It is nil itself
 	// in a Router that has no Client.
 	sessionWith func(addr string) lookupSession
+	// failurePause, if set, says how long a session gets no frame after one has failed.
+	failurePause func() time.Duration
 
 	mu sync.Mutex
+	// helpers counts the goroutines that send frames beside the first of each session.
+	helpers int
 	// waiting has an entry, which may be empty, for each session whose frames are being sent.
 	waiting map[lookupSession][]*wantedRoute
 }
@@ -102,7 +114,7 @@ func (r *Router) askInBatch(ctx context.Context, addr string, query routeQuery) 
 	b.waiting[session] = append(others, w)
 	b.mu.Unlock()
 	if !isSending {
-		go r.sendBatches(session)
+		go r.sendBatches(session, false)
 	}
 	select {
 	case <-w.done:
@@ -126,11 +138,13 @@ func (b *lookupBatches) leave(w *wantedRoute) {
 }
 
 // sendBatches sends one frame after another, until no key waits for the session.
-func (r *Router) sendBatches(session lookupSession) {
+func (r *Router) sendBatches(session lookupSession, isHelper bool) {
 	for {
-		ctx, cancel := context.WithCancel(context.Background())
+		// The time limit is the frame's. A key that lost its place in a long queue at such a limit
+		// would join the end of it again, and might never be sent.
+		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 		frame := &lookupFrame{cancel: cancel}
-		if hasKeys := r.fillFrame(session, frame); !hasKeys {
+		if hasKeys := r.fillFrame(session, frame, isHelper); !hasKeys {
 			cancel()
 			return
 		}
@@ -149,12 +163,17 @@ func (r *Router) sendBatches(session lookupSession) {
 			}
 			close(w.done)
 		}
+		hasFailed := err != nil && !errors.Is(err, context.Canceled)
+		_, pacesItself := session.(*shieldedLookups)
+		if hasFailed && !pacesItself && r.batches.failurePause != nil {
+			time.Sleep(jitter(r.batches.failurePause()))
+		}
 	}
 }
 
 // fillFrame merges misses: it sends a key once, and not at all if an earlier frame has brought a
-// route that will do. If no key is left to send, it ends the session's turn.
-func (r *Router) fillFrame(session lookupSession, frame *lookupFrame) (hasKeys bool) {
+// route that will do. If no key is left to send, it returns false, and its goroutine must end.
+func (r *Router) fillFrame(session lookupSession, frame *lookupFrame, isHelper bool) bool {
 	b := &r.batches
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -170,8 +189,16 @@ func (r *Router) fillFrame(session lookupSession, frame *lookupFrame) (hasKeys b
 			break
 		}
 	}
-	b.waiting[session] = waiting
-	if len(frame.keys) == 0 {
+	if _, isSending := b.waiting[session]; isSending {
+		b.waiting[session] = waiting
+	}
+	switch {
+	case len(waiting) > 0 && 1+b.helpers < maxOpenFrames:
+		b.helpers++
+		go r.sendBatches(session, true)
+	case len(frame.keys) == 0 && isHelper:
+		b.helpers--
+	case len(frame.keys) == 0:
 		delete(b.waiting, session)
 	}
 	return len(frame.keys) > 0
@@ -180,7 +207,8 @@ func (r *Router) fillFrame(session lookupSession, frame *lookupFrame) (hasKeys b
 func (f *lookupFrame) add(w *wantedRoute) (hasRoom bool) {
 	w.index = slices.IndexFunc(f.keys, func(key []byte) bool { return slices.Equal(key, w.key) })
 	if w.index < 0 {
-		if len(f.keys) == fastlane.MaxLookupKeys || len(f.body)+len(w.key) > maxBatchedKeyBytes {
+		isFull := len(f.keys) == maxSharedKeys || len(f.body)+len(w.key) > maxSharedBytes
+		if isFull && len(f.keys) > 0 {
 			return false
 		}
 		w.index = len(f.keys)

@@ -156,3 +156,50 @@ func TestLookupsOfUnreportedKeysShareOneFrameASecond(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+// The busiest of 10,000 gateways makes a tenth of all lookups. After a pause of the leader, it has
+// more of them waiting than it can send within a lookup's time limit.
+func TestABusyGatewayCatchesUpWithItsLookups(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{wait: 80 * time.Millisecond}
+		r := leader.router()
+		var callers sync.WaitGroup
+		var late atomic.Int64
+		for i := range 20_000 {
+			callers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				query := routeQuery{key: fmt.Append(nil, i)}
+				if _, err := r.askInBatch(ctx, r.seeds[0], query); err != nil {
+					late.Add(1)
+				}
+			})
+			if i > 8000 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		callers.Wait()
+		if late.Load() > 0 {
+			t.Errorf("%d lookups waited for over 5 s", late.Load())
+		}
+	})
+}
+
+// A frame that had no room for a ticket could not go through a relay. In a large fleet it would
+// wait for seconds, for the gateway's turn at the members.
+func TestAFullFrameHasRoomForATicket(t *testing.T) {
+	for _, keyBytes := range []int{4, 18, 100, 500} {
+		var frame lookupFrame
+		for hasRoom := true; hasRoom; {
+			key := fmt.Appendf(nil, "%0*d", keyBytes, len(frame.keys))
+			hasRoom = frame.add(&wantedRoute{routeQuery: routeQuery{key: key}})
+		}
+		if !fastlane.HasRoomForTicket(frame.body) || len(frame.keys) >= fastlane.MaxLookupKeys {
+			t.Errorf("%d keys of %d bytes leave no room", len(frame.keys), keyBytes)
+		}
+	}
+	longest := routeQuery{key: make([]byte, maxBatchedKeyBytes)}
+	if !new(lookupFrame).add(&wantedRoute{routeQuery: longest}) {
+		t.Error("the longest key does not fit into a frame of its own")
+	}
+}

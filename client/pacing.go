@@ -15,7 +15,7 @@ func (c *Client) obeyPacing(
 	now time.Duration, from *gateway.Frontend, reply fastlane.Reply, roundTrip time.Duration,
 ) {
 	session := sessionOf(from)
-	if session == nil || roundTrip == 0 || session.Features&fastlane.FeaturePacing == 0 {
+	if session == nil || roundTrip == 0 {
 		return
 	}
 	session.Path.Measure(now, roundTrip-reply.Held, reply.Interval)

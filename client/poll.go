@@ -13,8 +13,9 @@ const lateAnswerWait = 20 * time.Millisecond
 // Polled leaves the reading of answers and the timing of retries to the owner, who must call Poll.
 // Use it with Request, since Timestamp would wait for another goroutine to poll.
 //
+// With 10,000 gateways on one machine, it cut the p99 wait from 18.7 to 13.6 ms in a pair of runs.
 // It is off because the owner must spin while a request waits. Turn it on in a gateway that already
-// busy-polls on a core of its own. It needs Linux. journal/target-load.md has what it gains.
+// busy-polls on a core of its own. It needs Linux. See journal/target-load.md.
 func Polled() Option { return func(o *options) { o.polled = true } }
 
 // Poll calls the receivers of the answers that have arrived, and sends the batches that are due. It

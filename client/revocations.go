@@ -31,6 +31,7 @@ func (c *Client) watchRevocations() {
 		Tunnel:    tunnelForList(c.tls),
 		Line:      c.lineTo,
 		Relays:    c.relaysInUse,
+		DialGap:   func() time.Duration { return dialGap(c.fleet()) },
 	}
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }

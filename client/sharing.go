@@ -24,6 +24,8 @@ type sharing struct {
 	// These are from the latest roster of a member that knows a leader.
 	members, relays []string
 	leader          string
+	// inTouchAt is when that came, or when a stall of timestamps last explained the lack of one.
+	inTouchAt time.Duration
 }
 
 // NewRouter returns a Router that uses the client's connections, its options, and its list of
@@ -35,9 +37,12 @@ func (c *Client) NewRouter() *Router {
 		r.secure(life, sharedGuard(life, c.revoked, c.watcher), c.tls)
 	}
 	sessions := &overSessions{client: c, guard: r.guard, own: r.http.Transport}
+	sessions.shielded.sessions = sessions
 	r.http.Transport = sessions
 	r.batches.sessionWith = sessions.forLookups
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
+	r.batches.failurePause = func() time.Duration { return c.fleet().TurnGap() }
+	r.detours.areBarred = c.barsDetours
 	r.routes = newRouteCache(c.routes.maxBytes)
 	if c.routes.spans != nil {
 		c.startFeed(life, r)
@@ -70,11 +75,10 @@ func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
 		return
 	}
 	s := &c.sharing
+	s.inTouchAt = c.now()
 	s.members = s.members[:0]
 	s.relays = s.relays[:0]
-	messages := 0
 	for _, listing := range c.links.listings {
-		messages += listing.Messages
 		if listing.Leader {
 			s.leader = listing.Addr
 		}
@@ -84,7 +88,6 @@ func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
 			s.relays = append(s.relays, listing.Addr)
 		}
 	}
-	c.links.mostMessages = max(c.links.mostMessages, messages)
 	for _, r := range s.routers {
 		s.tell(r)
 	}
@@ -167,6 +170,7 @@ type overSessions struct {
 	guard    *guard
 	own      http.RoundTripper
 	relayUse relayUse
+	shielded shieldedLookups
 }
 
 func (o *overSessions) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -210,12 +214,16 @@ func (o *overSessions) checkBelieved(calls *fastlane.Calls) error {
 func (o *overSessions) forLookups(addr string) lookupSession {
 	o.client.mu.Lock()
 	link := o.client.links.linkTo(addr)
+	isShielded := slices.Contains(o.client.sharing.members, addr) && o.client.hasShieldedSession()
 	o.client.mu.Unlock()
+	if isShielded {
+		return &o.shielded
+	}
 	if link == nil {
 		return nil
 	}
 	s := link.Session()
-	if s == nil || s.Calls == nil || s.MustProve || s.Features&fastlane.FeatureLookups == 0 {
+	if !takesLookups(s) {
 		return nil
 	}
 	direct := guardedLookups{s.Calls, o}
@@ -223,6 +231,11 @@ func (o *overSessions) forLookups(addr string) lookupSession {
 		return relayedLookups{direct, relay, &o.relayUse}
 	}
 	return direct
+}
+
+// takesLookups says whether a session is up, and is that of a member which answers Lookups.
+func takesLookups(s *fastlane.CallerSession) bool {
+	return s != nil && s.Calls != nil && !s.MustProve && s.Features&fastlane.FeatureLookups != 0
 }
 
 type guardedLookups struct {

@@ -40,7 +40,8 @@ func dialCallTaker(ctx context.Context, _ string) (net.Conn, error) {
 		s.Welcome(1)
 		for f, err := s.Read(); err == nil; f, err = s.Read() {
 			if f.Kind == fastlane.Lookup {
-				s.WriteResult(f.Serial, []byte{fastlane.LookupAnswered})
+				tag, _ := s.LookupTag(f.Body, fastlane.LookupAnswered, nil)
+				s.WriteResult(f.Serial, []byte{fastlane.LookupAnswered}, tag)
 				continue
 			}
 			s.WriteResult(f.Serial, fastlane.AppendResult(nil, http.StatusOK, nil, nil))
@@ -74,7 +75,15 @@ func TestNoRouteComesOverTheSessionOfARevokedMember(t *testing.T) {
 		if _, err := frames.LookUp(t.Context(), nil); err != nil {
 			t.Fatal(err)
 		}
+		shielded := &shieldedLookups{sessions: lookups}
+		relay := link.Session().Calls // The member stands in for its own relay.
+		if _, err := shielded.ask(t.Context(), relay, nil); err != nil {
+			t.Fatal(err)
+		}
 		tally.Confirm([]string{"serial/1"})
+		if _, err := shielded.ask(t.Context(), relay, nil); err == nil {
+			t.Error("a revoked member's answer through a relay is taken")
+		}
 		if _, err := frames.LookUp(t.Context(), nil); err == nil {
 			t.Error("a revoked member's answer to a Lookup is taken")
 		}

@@ -1,7 +1,7 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t meridian .
 FROM golang:1.26 AS build
 WORKDIR /src
-COPY go.mod go.sum ./
+COPY go.mod go.sum go.work go.work.sum ./
 COPY client/go.mod client/go.sum client/
 COPY stockclient/go.mod stockclient/go.sum stockclient/
 RUN go mod download

@@ -15,7 +15,8 @@
 # `gateways` does the same, and also starts a relay beside them.
 #
 # ZONE and RACK say where the machine stands. To spread replicas over three zones, give 3 as RACKS,
-# and each zone the indexes with one remainder. RANGE_BYTES and COPY_BYTES_PER_S go to storage nodes.
+# and each zone the indexes with one remainder. For 2+2+1, give NODES/5/RANGES/5, and each near zone
+# two remainders. RANGE_BYTES and COPY_BYTES_PER_S go to storage nodes.
 #
 # With MERIDIAN_CERTS set to this machine's certificate directory, everything uses mutual TLS.
 # Without it, anyone on the network can change the cluster.

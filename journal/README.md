@@ -3,11 +3,12 @@
 The journal says why Meridian is built as it is. It keeps every decision, with its numbers and our
 wrong guesses.
 
+- **[Lessons](lessons.md)** gives the few causes behind many bugs. Read it first.
 - **[Results](results.md)** has every figure that was asked of release 0.1.0, met or missed.
 - **Decisions** are the other files in this directory. Each opens with a summary of three sentences:
   the problem, the choice and the result. Where a decision has been replaced, a note at its top
   links to its successor.
-- **[Bugs](bugs)**, in `bugs/`, have one short entry each: how it showed, its cause, its fix, what
+- **[Bugs](bugs/README.md)**, in `bugs/`, have one short entry each: how it showed, its cause, its fix, what
   that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
 - **[Runs](#runs-and-checks)**, in `runs/`, are the logs of benchmarks and checks.
 
@@ -42,6 +43,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [transaction-client](transaction-client.md) | Why transactions have a client of our own, and `client-go` is refused by default. |
+| [turns](turns.md) | How a transaction that keeps losing conflicts gets its turn, with no lock. |
 | [stock-client](stock-client.md) | Why its timestamp stream bypasses grpc-go. |
 | [stock-steering](stock-steering.md) | How it is sent to followers and relays, and moved without errors. |
 | [stock-shortcut](stock-shortcut.md) | How its request is served without a goroutine of its own. |
@@ -90,6 +92,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [report-floods](report-floods.md) | Why nodes keep their backlog of reports, and `status` counts ranges in the background. |
+| [checked-digests](checked-digests.md) | Why one recovery made all ranges report in every later term, and how routes are bulk loaded. |
+| [placement-beside-timestamps](placement-beside-timestamps.md) | What the leader's garbage collections cost at the target's load, and what was tried. |
 | [millions-of-ranges](millions-of-ranges.md) | What stopped the coordinator at 1,000 nodes and 4 million ranges. |
 | [range-map](range-map.md) | How the leader holds 640,000 ranges without pointers, and absorbs their reports. |
 | [what-the-log-holds](what-the-log-holds.md) | Why routes are not in the Raft log. Partly replaced. |
@@ -119,6 +123,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
 | [taking-the-node-apart](taking-the-node-apart.md) | Which package and which goroutine owns each part of the node, and how the moves were checked. |
 | [resting-replicas](resting-replicas.md) | Why an idle node looks at no replica, and a restarted one wakes few. |
+| [waking-in-turn](waking-in-turn.md) | Why the return of a zone stopped transfers, and how idle ranges now yield. |
 | [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
 | [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |
 | [every-write-has-a-timestamp](every-write-has-a-timestamp.md) | Why raw writes and `DeleteRange` are refused, and how stored raw keys are converted. |
@@ -132,6 +137,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [revocation](revocation.md) | Why a certificate's revocation can never be undone. |
 | [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
+| [shield](shield.md) | Why a large fleet takes turns at the members, and otherwise leaves them alone. |
+| [congested-members](congested-members.md) | How members keep their paths, their regrouping and their term behind a full queue. |
 | [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
 | [run-queues](run-queues.md) | Why the target's load collapsed in spite of the work gate, and what ended that. |
 | [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
@@ -151,6 +158,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [status](status.md) | How `status` knows whether data is served and safe. |
 | [dashboard](dashboard.md) | How the dashboard works without slowing a timestamp. |
 | [settings](settings.md) | Which settings there are, and why. |
+| [kubernetes](kubernetes.md) | Why each process has a StatefulSet of its own. |
+| [the-manual](the-manual.md) | What the manual keeps, and where the rest went. |
 
 ## How we test
 
@@ -172,10 +181,11 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 ## Runs and checks
 
-| releases 0.1.0 and 0.1.1, and their builds | what it records |
+| releases 0.1.0 to 0.2.0, and their builds | what it records |
 |---|---|
 | [second-reading-of-clients](runs/second-reading-of-clients.md) | Trials of `client/txn`, the commands, stolen keys and the upgrade from 0.1.1. |
 | [second-reading-of-gc-and-doubt](runs/second-reading-of-gc-and-doubt.md) | Trials of garbage collection beside unread locks, and of floors under congestion. |
+| [second-reading-of-pacing](runs/second-reading-of-pacing.md) | The pacer, stock clients' distances, probes for a successor, and the switches that are off. |
 | [second-reading-of-members](runs/second-reading-of-members.md) | Trials of the members' floors, small groups, the roll and recoveries. |
 | [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
 | [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |
@@ -190,8 +200,10 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [full-ranges](runs/full-ranges.md) | Gigabytes of real rows, through restarts, repairs, a drain, GC and a deletion. |
 | [torture-0.1.1](runs/torture-0.1.1.md) | Eight runs of 15 minutes, with three members and five, with and without TLS. |
 | [long-checks-0.1.1](runs/long-checks-0.1.1.md) | The race detector, fuzzers, models and simulators, and the tests on two cores. |
+| [long-checks-0.2.0](runs/long-checks-0.2.0.md) | The same for 0.2.0 but for the models, with installing, old data, and the layout of the modules. |
 | [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
 | [promise-check-of-routes-and-zones](runs/promise-check-of-routes-and-zones.md) | Its scenarios for the route feed, pins, zones and garbage collection, and what they found. |
+| [promise-check-of-fleets](runs/promise-check-of-fleets.md) | Its scenarios for large fleets, bad links between members, digests and contention. |
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |
@@ -209,6 +221,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [a3ea655](runs/a3ea655.md) | Every figure that was asked of the version before 0.1.0. |
 | [full-size](runs/full-size.md) | Its run at full size, on 104 machines. |
 | [impaired-networks](runs/impaired-networks.md) | What sick machines and links did to it. |
+| [second-reading-of-the-shield](runs/second-reading-of-the-shield.md) | A second reading of the shield and of checked digests. |
 | [independent-check-a3ea655](runs/independent-check-a3ea655.md), [fuzzing](runs/fuzzing.md) | Its check from outside, and its fuzzers. |
 | [measurements](runs/measurements.md), [fast-lane](runs/fast-lane.md), [budgets](runs/budgets.md), [placement-simulator](runs/placement-simulator.md) | Runs of the commits that led to it. |
 | [independent-check-baseline](runs/independent-check-baseline.md) | The check from outside of the baseline. |
@@ -247,3 +260,5 @@ of issue 11. These words recur too:
 | mark; a peer vouches for a disk | rollback marker; a peer verifies a disk |
 | a range sleeps | a range quiesces |
 | question; patience; heat | batch; timeout; load |
+
+[The last runs of 0.2.0](runs/release-0.2.0.md) has its timings and its independent check.

@@ -249,7 +249,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 - One run of the first reports of 4 million ranges had three elections, on a starved host.
 - After a dead zone at that size, the new leaders did not all have routes within a minute.
-- When a frozen zone returned, most idle ranges were not listed as served for over 35 s, on crowded cores. And a digest confirms little once 5% of a node's 8,000 ranges have changed ([report-floods](report-floods.md)).
+- When a frozen zone returned, most idle ranges were not listed as served for over 35 s, on crowded cores.
 - A cold start at that size, 10 million ranges, and a power cycle of 320 nodes with 6,000 replicas each still need a run that meets their targets.
 
 ## Leads from the lease and the work gate
@@ -262,11 +262,19 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - On a crowded machine, `TestLookupsOfLongKeysLoseNoRange` failed once: 14 s after a node's death, the others' notaries still had it and not the spare, and a second death then paused a node for 25 s.
 - At one commit, a strained seed of the storage simulator used up its 2 GiB. It was making progress.
 - [Four corners](runs/second-reading-of-doubt.md#not-settled) of a rollback beside a pause have only been read.
-- Writing 1,000 keys in 1,000 ranges takes 3.3 s, against 66 ms in one range. The likely cause is `requestsAtOnce` in `client/txn`.
+- `TestASlowTransactionGetsItsTurn` failed twice in about 1,200 scenes on a crowded machine. In the one log that was kept, a rival found the test's context ended, so the test's own goroutine
+  had probably panicked. The test no longer hides such a panic, and then passed about 8,000 scenes. The cause is unknown.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
 - On an overloaded machine, a few seeds of the storage simulator [did not repeat their digests](taking-the-node-apart.md).
+- `TestCongestionStorms -seed=88100027` fails, and replays. One member of three is dead, another's disk takes 519 ms, and 5% of the packets are lost. The two verified members serve nothing in 40 s. The cause is unknown.
 
 ## Zones
 
 - After `rule set` in a new cluster whose leader changed at that moment, the last copy several times seemed to wait for about 60 s (`bench zones`).
-- With west down in 2+2+1, a read takes two far round trips after its timestamp, and a transfer about 13 in all. Nobody has traced them.
+
+## Leads at release 0.2.0
+
+- `range move` can replace the wrong replica, because `voterToRemoveBeside` ranks an absent voter before the named one. A requested move should wait instead. It has no marked test.
+- On an overloaded machine, `TestLargeRouteQueriesDoNotFillAMember` once saw 2,036 MB, and `TestDeletingASpanGivesTheDiskSpaceBack` once ran out of time. Neither was traced.
+- By reading, a member that is first named in a recovery's second survey counts as a survivor, though its promise is not checked.
+- By reading, a `BatchGet` of large values can have 256 replies under way, since only requests are counted.

@@ -102,6 +102,22 @@ were the build, and 6 of its 1,226 tests failed. That run came amid changes to t
 failure was a stale status in this journal, one came on all of 100 seeds, and four were tests that
 waited for a node's notaries. One of those four failed on four cores too.
 
+## One schedule in CI
+
+By bb75378 the tests had grown, and `.ci/run` took 1,161 s on 32 cores. It ran its stages in turn.
+Replaying that run's times through the scheduler's rules gives these figures, which are calculations.
+
+| schedule | seconds |
+|---|---|
+| `faults` alone, which really took 816 s with its build | 807 |
+| `all`, in place of `faults` and the 150 s of `quick` | 834 |
+| `all`, with recorded times for the tests that had none or had doubled | 809 |
+
+So CI now runs `all`, and runs Spin and the linters at idle priority beside the browser's test. What is left
+is set by the cores that real processes are given, and by the longest quiet test. More would crowd them.
+
+Seven simulations that each take a minute of processor time or more, and 790 s together, moved to `faults`. CI runs them as before, and `make test` is that much shorter on two cores.
+
 ## What is still open
 
 - One test waits five minutes for a real limit to lapse, so `make faults` cannot be much shorter.

@@ -1032,13 +1032,75 @@ Another model then did, by reading the diffs. The four seeds are kept, the chang
 in `TestAVoterThatHasBeenHeardSinceItsSnapshotLosesNoCommit`. So the tests are as strict. But the three mutants that also switch the doubt off show less than before: only that one of two safeguards is needed.
 The same has since been done to `successor-believes-a-jump`, and `rival-leads-on` also switches off the proof by applied entries.
 
+## The work gate's shares
+
+`TestTheBudgetIsSharedByWeightAndThenByIdentity` failed in 137 of 300 runs on four cores. A share of 56.47% was rounded to 57 if its callers happened to run first,
+and so also got the 2 ms with which the bucket starts. The test now spends those beforehand. Its load and its expected shares are unchanged.
+A second reader, a model, read the change and found it as strict.
+
+## Processes of release 0.1.0
+
+No process of 0.1.0 may run beside this release, so the last code that served them is gone.
+`TestAMemberThatCannotFetchIsSentWholeStates` and the mutant `pieces-for-an-old-release` went with that code, and have no successor.
+`TestPacingIsSpokenOnlyWhereBothSidesKnowIt` is now `TestOnlyAPacedAskIsAnsweredWithAnInterval`. It keeps every assertion about the frontend's side,
+but builds the short Ask itself, since our client no longer sends one.
+A second reading, by a model that did not write the change, found the successor as strict for the code that remains. Release 0.1.1 always sets `Fetches`, so it never took the removed path.
+
 ## Payments beside a far zone
 
 `TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` failed, by [starved-transfers](bugs/starved-transfers.md). We first meant to replace it with a form in which a teller
 that has paid waits for the others. A second reader, a model, read that and found it less strict: it changes the load, and no longer sees the very thing that failed.
 So the old form stays, marked, as `TestNoTellerIsStarvedBesideAFarZone`. The new form runs beside it, and still catches a stuck account.
 
+With [the fix](turns.md), `TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` is back with its first flags, seed, limits and tellers. It succeeds the marked test, which ran the same command,
+and the less strict form, whose `--take-turns` is gone.
+
 ## The planted route of the check
 
 The thief in `thief-replies` planted its route in `KvGet`, with which package `txn` no longer reads. It now does so in `KvBatchGet` too.
-Both assertions are unchanged ([the runs](runs/promise-check-of-routes-and-zones.md#controls)). This has had no second reading.
+Both assertions are unchanged ([the runs](runs/promise-check-of-routes-and-zones.md#controls)). A second reader, a model, found it stricter: the old form planted nothing in that client.
+
+The same reader found one change that was not listed here. `lieAfterMove` now pauses the honest replicas until a second after the thief's first lie, so that the thief is asked at all.
+It still catches a client that believes the thief, or a laggard's pin. But the client turns to the coordinator after 50 ms, so the scenario **no longer shows what it does with an honest replica's refusal.**
+`TestARouteHoldsOnlyIfNoMajorityCanHaveChangedIt` shows that. So does the scenario `refused-route`, which pauses no replica, and catches a client that counts a refusal as agreement.
+
+## The check's judge of zones
+
+`setRule` counted the voters in `range list` once `status` was healthy, and once found 2+2+2. A model that had written neither the product nor the first analysis read that run's Raft log
+and record. Range 21 had met the rule at conf_ver 9, by 14.2 s. From 15.0 to 16.1 s it was in a joint configuration, in which node 3 replaced node 2, both of the zone far.
+The finding was at 15.9 s, when all eight ranges had passed conf_ver 9. Both sets of voters were 2+2+1, so the judge was wrong.
+
+Its successor reads each replica's role by `ScanRegions`, and demands the rule of both sets. It was also proposed to allow one voter too many, but that would pass a plain range of six.
+`TestBothHalvesOfAJointConfigurationMustMeetTheRule` plants such a range, a move between zones, and a learner in a voter's place. The successor has had no second reader.
+
+`false-routes` and `bad-entries` keep their judges and limits. Only [how they reach their faults](runs/promise-check-of-fleets.md#faults-that-were-not-reached) has changed.
+
+## The verdict on timestamps
+
+| test | change | why |
+|---|---|---|
+| `TestStatusSaysWhatIsMissingAsThingsFail` | With one member frozen and one killed, it wants UNKNOWN in place of UNAVAILABLE, with the same exit code and counts. It then kills the frozen one, and wants UNAVAILABLE. | The third member sees the same if the silent one [has been recovered alone, and serves](bugs/verdict-on-timestamps.md). |
+
+The fixtures of package `health` now also say whether the trial request got a timestamp. Their expectations are unchanged.
+## A fleet's turns to connect
+
+`TestOnlyABusyFleetThatHasTwoMembersPutsOffTheThird` went with its rule, which let a stalled fleet dial at once ([shield](shield.md)). Its successors are
+`TestAFleetConnectsToAMemberAtAFixedRate` and `TestNeitherASmallFleetNorARelayWaitsForATurn`. `TestOnlyALargeFleetBacksOffForSeconds` keeps its limits,
+but gives the fleet's size in gateways instead of messages.
+
+A model that wrote none of it gave this its second reading. The successors are stricter on the rate, since they count the attempts of whole fleets, where the old test compared a formula. They keep the case of a relay.
+The case "one member left", which waited for nothing, has no successor, on purpose: such a gateway now waits for its turn too, up to 8 s in a fleet of 10,000.
+
+## The hard storms' look at a frozen leader
+
+`hasSoleVoter` read a leader's log by a call that also told it the time. If that leader was frozen with its clocks, its monotonic clock went back when it thawed, which no machine's does.
+Seed 71003318 of `TestHardStorms` failed so, with a step back of 15 s. The call now passes the node's own last time. That seed's trace is unchanged until its faults end, and no limit has changed.
+A second reading, by a model that did not write the change, found it as strict: the call reads the same log, and no check has changed.
+
+## The probe's stale view
+
+`TestALeaderThatTrustsAStaleViewIsCaught` failed twice in its setup, with 1,500 of 3,000 ranges reported. Its mutant is meant to let half of the ranges report only to their first leader.
+But it stopped them once they had been vouched for in a digest, so a node whose digest came first never reported them. They may now report for as long as that leader lasts. The assertions are unchanged.
+A second reader, a model, found it as strict. An election during the first reports could still stall it.
+
+The same reader found the new judge of `sites-leaders` as strict on voters, but it does not prove that its scan has covered every range.

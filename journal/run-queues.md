@@ -87,7 +87,7 @@ of waiting with 24 busy relays. In simulated time, a relay made under a quarter 
 ## A storm of connections on real machines
 
 With 48 relays and 500 real storage nodes, timestamps held for 74 s and then collapsed for good. A member had 17,499 connections, 4,600 of them in handshakes. We read the code for
-whatever turns congestion into handshakes. **None of these changes has been tried on such machines,** and only the first, the fourth and the last have tests.
+whatever turns congestion into handshakes. **None of these changes has been tried on such machines,** and the second has no test.
 
 | what fed it | now |
 |---|---|

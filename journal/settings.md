@@ -37,6 +37,7 @@ Flags were counted from the `--help` of every command.
 |---|---|
 | the eight budgets | They are required: bytes a second and bytes in flight, each for a source, a target, a rack and the cluster. |
 | `repair_wait`, `rack_wait` | Only the operator knows how long a reboot and the repair of a switch take at the site. The shorter wait for a range at risk is derived from these. |
+| `--no-wait` | A drain can take hours, and an operator may want to begin several. |
 | `split_bytes`, `merge_bytes` | The second could be derived from the first. But setting it to 0 is how one keeps empty ranges that were split in advance of their data. |
 | `--name`, `--data`, `--listen`, `--advertise`, `--peers`, `--addr`, `--labels`, `--certs`, `--insecure` | They say who a process is, and where. |
 | `--lease-only` | At the time, [both ways of proving leadership](quorum-check.md) were required. |

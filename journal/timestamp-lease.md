@@ -103,6 +103,21 @@ So the table compares the designs, and overstates both. **The lease misses every
 | disk hung | 5, and 3 relays | 60 | 156 | 179 | 116 | 228 |
 | disk hung | 5, and 3 relays | 10, 70, 60 | 120 | 160 | 116 | 136 |
 
+## At the peak
+
+`bench failover --tls --ranges 640000 --skew 0 --burst 1 --kinds leader-killed,leader-frozen --faults 4` has 2,500 gateways ask for 1.5 million timestamps a second. On 32 cores, it alternated three times between
+"tests: fold the longest repeated scenes, and a loop over mutants" and "journal: record what turns cost under many tellers". Between those lie [the cures for congestion](congested-members.md), among others.
+Each cell has the longest stall of each run, in milliseconds. The host was short of processors in the first pair. No run had an error, a wrong answer or a needless term.
+
+| leader | earlier | later | median of the later 12 faults | target |
+|---|---|---|---|---|
+| killed | 49, 41, 35 | 49, 68, 30 | 30 | 25 |
+| frozen | 34, 27, 25 | 33, 25, 27 | 24 | 25 |
+| wakes | 32, 22, 21 | 28, 26, 21 | 19 | 15 |
+
+**All three rows miss their targets.** The first kill of each run cost 19 to 23 ms, and the others 24 to 68 ms. Those came a second after the last victim's restart, which is the likely cause, but no trace was taken.
+Routes waited for up to 476 ms earlier, and 339 ms later, against an aim of 250 ms. SIGTERM was not measured at the peak.
+
 ## The detector on noisy machines
 
 A trace at 60 ms showed two kinds of fault. With the usual slack of 16 ms they cost 215 to 219 ms. After any false alarm the slack was 100 ms, and a fault cost 299 ms. Three changes followed, of which the table above has the first two.

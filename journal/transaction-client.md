@@ -67,6 +67,21 @@ admitted `client-go`, took turns with this one. Everything shared three cores of
 
 The runs do not say how much of that comes from the guards being off, and how much from the client.
 
+## Transactions over many ranges
+
+With 16 requests at a time, 1,000 ranges took 63 rounds in each phase. These are medians of five transactions in ms, each of 1,000 keys in 1,000 ranges, under TLS. The builds
+differed only in that limit, and alternated on three crowded cores. In one range, the write took 55 ms and the read 11 ms.
+
+| requests at once | write, run 1 | run 2 | run 3 | read, run 1 | run 2 | run 3 | another gateway's slowest put |
+|---|---|---|---|---|---|---|---|
+| 16 | 2,661 | 2,108 | 3,119 | 471 | 492 | 531 | 2,475 |
+| 64 | 1,772 | 1,454 | 993 | 294 | 226 | 181 | 1,253 |
+| 256 | 1,305 | 1,163 | 822 | 147 | 185 | 121 | 1,029 |
+| 1,024 | 515 | 890 | 578 | 126 | 173 | 169 | 954 |
+
+We chose 256, and only for small requests, so that no more keys or bytes are under way than before. The other gateway's median put rose from about 30 ms to 60 ms meanwhile.
+1,024 is faster still, but a whole fleet shares one certificate's limits at a node, and many such bursts together were not measured.
+
 ## Admitting client-go
 
 Programs such as go-ycsb cannot be changed, so one setting admits it. Nodes record reads only then. Each node switches at its own heartbeat, and

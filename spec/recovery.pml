@@ -245,6 +245,15 @@ inline surveyAgain(j) {
 	}
 }
 
+/* Without an operator, a survivor that falls silent is from then on like any silent member. */
+inline giveUpOn(j) {
+	d_step {
+		I.phase == PROMISED && j != me && HAS(I.survivors & ~I.answered, j) ->
+		printf("%d goes on without %d\n", me, j);
+		I.survivors = I.survivors & ~BIT(j)
+	}
+}
+
 #if defined(OLD_GENERATION_FROM_TIME) || defined(NO_PROMISES)
 #define ALL_PROMISED true
 #else
@@ -301,6 +310,7 @@ proctype member() {
 		:: promise(3)
 		:: promise(4)
 		FOR_ANY(surveyAgain)
+		FOR_ANY(giveUpOn)
 		:: beginGeneration()
 		fi;
 		d_step { k = 0; assumed = 0; holders = 0 }

@@ -28,7 +28,7 @@ func (g *gate) take(f Frame) {
 	g.mu.Lock()
 	isOpen := g.isOpen
 	if !isOpen && f.Kind == Roster {
-		g.roster = &Frame{Kind: Roster, Body: slices.Clone(f.Body)}
+		g.roster = &Frame{Kind: Roster, Serial: f.Serial, Body: slices.Clone(f.Body)}
 	}
 	g.mu.Unlock()
 	if isOpen {

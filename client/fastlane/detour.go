@@ -1,7 +1,8 @@
 package fastlane
 
 // FeatureDetours says that a member takes Detour and Report frames. A detour is how a frontend that
-// cannot reach the leader, or a majority, gets timestamps through a member that can.
+// cannot reach the leader, or a majority, gets timestamps through a member that can. Every member
+// takes them, so only frontends of 0.1.1 look at the bit.
 const FeatureDetours Features = 1 << 1
 
 // FeatureLeaderClock says that each PollReply ends with a reading of the leader's clock. A member

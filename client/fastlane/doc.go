@@ -9,4 +9,92 @@
 // The frontend's end is Accept and Session. The end that dials is called the caller, and is a
 // gateway or a frontend that polls the members. A Caller keeps a Link to each frontend that it
 // uses, and a Link opens one CallerSession after another.
+//
+// # Feature bits
+//
+// The rest of this comment specifies what docs/fast-lane.md leaves out. Sizes in brackets are in
+// bytes. In the serial of a Welcome, bit 0 offers pacing, bit 1 Detour and Report, bit 2 proofs,
+// bit 3 calls, bit 4 the leader's clock, bits 7 and 9 lookups, bit 8 zones in the roster, and bit
+// 12 the route feed (package routefeed). A caller asks for bits 3, 4 and 8 in the serial of its
+// Hello. The serial of a member's Roster is the most gateways that it has had in the last minutes.
+// From 500 on, a gateway should take turns at the members, as package gateway does.
+//
+// # Calls
+//
+// A session can carry a gateway's HTTP requests for /route/v1 and /revocations, so that the gateway
+// needs no other connection. Calls travel over the connection, have serials of their own, and may
+// be answered in any order.
+//
+//   - Kind 16, Call: GET or HEAD, a space, and the path with its query, in at most 1,024 bytes.
+//   - Kind 17, Result: 1 if this is the last part and otherwise 0 (1), and a part of the answer.
+//     The parts together are the HTTP status (2), a line "Name: value" for each Meridian- header,
+//     an empty line, and the body. Lines end with one line feed.
+//   - Kind 18, Cancel: nothing. The frontend stops working on the call with this serial.
+//
+// A session may have 32 calls open. One for each of the two paths is always taken, and beyond those
+// all sessions of one certificate have 4,096. A further call gets the status 503. A long poll for
+// revocations is held for up to 5 s, or 20 s if its query has "patient".
+//
+// # Lookups
+//
+// A member that sets bit 7 takes a Lookup, kind 24, which costs the leader far less than a Call.
+// Its body is up to 64 keys in 1,024 bytes. It shares the serials of calls, is answered by a
+// Result, and can be cancelled. Numbers are varints here, and each string follows its length. The
+// answer's first byte says what follows:
+//
+//   - 0: for each key in turn, the range's ID, its version and configuration version, its start and
+//     end, and the number of replicas. Then each replica's ID, node and address, the leader first.
+//     A range ID of 0 stands alone, and says that the range has not reported yet. The answer may
+//     end early, and the caller then asks for the other keys with a Call.
+//   - 1: why the member is too busy. The caller asks nobody again for about a second. A Call gets
+//     the status 429 instead.
+//   - 2: why the lookup has failed, such as that the frontend reaches no leader, or that the
+//     session has 4 Lookups open. Another frontend may do better.
+//
+// A Result with the serial 0 says for how many milliseconds (2) lookups are queued. For the next 2
+// s, the caller adds three times that to the 100 ms after which it may repeat a lookup elsewhere.
+//
+// A relay that sets bit 9 takes a Lookup whose first key is a ticket: the IDs, of 8 bytes each, of
+// the caller's sessions with up to nine members, and 16 random bytes. One must be with the leader.
+// The routes are then followed by a tag,
+// which is the first 16 bytes of the HMAC-SHA256 of the body's length, the body, the answer's first
+// byte and the routes. Its key is 32 bytes from the TLS exporter of the session with the leader,
+// with the label "EXPORTER-meridian-lookups-1", and is empty in plaintext. If the tag is wrong or
+// the answer is late, the caller asks the leader directly for a few seconds.
+//
+// # Frames between servers
+//
+// A frontend that calls another puts its address in its Hello, and its own roster entry in each
+// Check. Only members and relays may send these kinds:
+//
+//   - Kind 9, Poll: a count (4). A count of 0 asks only who grants timestamps, and one of 2^23 who
+//     leads Raft.
+//   - Kind 10, PollReply: the member's ID, cluster, generation and term (8 each). From format level
+//     2, the term is the timestamp lease's epoch, unless Raft's was asked for. A leader adds the
+//     last timestamp that it grants, and the ID of each voter (8 each). A member that has just won
+//     the lease may reply a second time, over the connection. A reply whose ID is 0 counts for
+//     nothing: that member is rejoining, has just restarted, or has heard no leader for a second.
+//   - Kind 12, Peer: a Raft message from one member to another, as a datagram. It also goes over
+//     their own TCP connection.
+//   - Kind 13, Detour: a request that a member poll the others for the sender. It is one word (4),
+//     with the count in bits 0 to 23, the hops that are left in bits 24 to 30, and in bit 31
+//     whether the requests are late already.
+//   - Kind 14, DetourResult: the body of a leader's PollReply, which the sender has confirmed with
+//     a majority.
+//   - Kind 15, Report: a frontend's measurements of its links, as the JSON of a linkmap.Report.
+//
+// # The leader's clock
+//
+// If both the Hello and the Welcome have bit 4, every PollReply ends with 16 more bytes, after any
+// tags. The first 8 are the group's clock at that member, in Unix milliseconds, or 0. The last 8
+// are the leader's monotonic clock in nanoseconds: in a grant its present reading, and from a
+// follower the latest that it has heard in its term, or else 0. Their top bit is no part of the
+// reading. It says that both readings also stand before the tags, as the end of a proof's
+// statement.
+//
+// A frontend does not count a reply for a grant of the same term if its reading is ahead of the
+// grant's by more than twice the time that the check has taken, or by more than 500 ms. That is how
+// a leader looks that was put back with its memory. A grant whose reading is 0 is not checked. Nor
+// does a reply count, in any term, if its group's clock is not 0 and is over 1,500 ms behind the
+// grant's.
 package fastlane

@@ -34,7 +34,7 @@ const (
 	Hello     Kind = iota + 1 // The caller's address if it is a frontend, and otherwise nothing.
 	Welcome                   // The cluster's ID, and maybe a pass. Its header has the session ID.
 	Check                     // The caller's own Frontend if it is one. It keeps a session alive.
-	Roster                    // Every Frontend, in answer to a Check.
+	Roster                    // Every Frontend. A member's serial counts its gateways.
 	Ping                      // Nothing. It tests whether datagrams get through.
 	Pong                      // Nothing. It answers a Ping.
 	Ask                       // A Request for timestamps, from a gateway.

@@ -8,11 +8,11 @@ import (
 )
 
 // Features is a set of bits for the optional parts of the protocol. It travels in the serial of the
-// Welcome, which older frontends leave zero and older gateways ignore.
+// Welcome. A gateway ignores the bits that it does not know.
 type Features uint64
 
 // FeaturePacing says that the frontend takes an Ask with a queueing delay, and answers it with an
-// interval.
+// interval. Every frontend does, so only other clients, such as those of 0.1.1, look at the bit.
 const FeaturePacing Features = 1 << 0
 
 // MaxInterval is the longest pause between two batches that a frontend may demand of a gateway.
@@ -92,13 +92,9 @@ func appendMicros(b []byte, d time.Duration) []byte {
 	return le.AppendUint32(b, uint32(min(max(d.Microseconds(), 0), 1<<32-1)))
 }
 
-// AppendAsk encodes the body of an Ask, in the form that this session's frontend understands.
+// AppendAsk encodes the body of a paced Ask.
 func (s *CallerSession) AppendAsk(b []byte, count uint32) []byte {
-	b = le.AppendUint32(b, count)
-	if s.Features&FeaturePacing == 0 {
-		return b
-	}
-	return appendMicros(b, s.Path.Report())
+	return appendMicros(le.AppendUint32(b, count), s.Path.Report())
 }
 
 // The minimum round trip is remembered for one to two windows. Each lasts for at least pathWindow,

@@ -6,12 +6,15 @@ import (
 	"time"
 )
 
-func TestPacingIsSpokenOnlyWhereBothSidesKnowIt(t *testing.T) {
-	for _, features := range []Features{0, FeaturePacing} {
-		session := &CallerSession{Session: &Session{Features: features}}
+func TestOnlyAPacedAskIsAnsweredWithAnInterval(t *testing.T) {
+	for _, isPaced := range []bool{false, true} {
+		session := &CallerSession{Session: new(Session)}
 		session.Path.seed(time.Millisecond)
 		session.Path.Measure(time.Second, 4*time.Millisecond, 0)
 		ask := Frame{Kind: Ask, Body: session.AppendAsk(nil, 7)}
+		if !isPaced {
+			ask.Body = le.AppendUint32(nil, 7)
+		}
 		request, _ := ask.Request()
 		sent := Reply{Last: 99, Interval: time.Hour, Held: time.Millisecond}
 		answer := Frame{Kind: Answer, Body: sent.Append(nil, request.Paced)}
@@ -19,15 +22,15 @@ func TestPacingIsSpokenOnlyWhereBothSidesKnowIt(t *testing.T) {
 
 		wantRequest := Request{Count: 7, Paced: true, Delay: 2750 * time.Microsecond}
 		wantReply := Reply{Last: 99, Interval: MaxInterval, Held: time.Millisecond}
-		if features == 0 {
+		if !isPaced {
 			wantRequest = Request{Count: 7, Delay: NoDelay}
 			wantReply = Reply{Last: 99}
-			if len(ask.Body) != 4 || len(answer.Body) != 8 {
-				t.Errorf("an older peer gets %d and %d bytes", len(ask.Body), len(answer.Body))
+			if len(answer.Body) != 8 {
+				t.Errorf("a gateway that is not paced gets %d bytes", len(answer.Body))
 			}
 		}
 		if fmt.Sprint(request, reply) != fmt.Sprint(wantRequest, wantReply) {
-			t.Errorf("with features %d, %+v was answered by %+v", features, request, reply)
+			t.Errorf("%+v was answered by %+v", request, reply)
 		}
 	}
 }

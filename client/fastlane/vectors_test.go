@@ -233,10 +233,9 @@ func frameVectors(t *testing.T) (all []frameVector) {
 	add("Ping", Ping, 1, nil)
 	add("Pong", Pong, 1, nil)
 
-	unpaced := &CallerSession{Session: new(Session)}
-	paced := &CallerSession{Session: &Session{Features: FeaturePacing}}
-	add("Ask", Ask, 1, unpaced.AppendAsk(nil, vectorCount))
-	add("Ask for the most", Ask, 1<<32+2, unpaced.AppendAsk(nil, timestamp.MaxCount))
+	paced := &CallerSession{Session: new(Session)}
+	add("Ask", Ask, 1, le.AppendUint32(nil, vectorCount))
+	add("Ask for the most", Ask, 1<<32+2, le.AppendUint32(nil, timestamp.MaxCount))
 	add("Ask with an unknown delay", Ask, 3, paced.AppendAsk(nil, vectorCount))
 	paced.Path.Measure(time.Second, 400*time.Microsecond, 0)
 	paced.Path.Measure(time.Second, 2*time.Millisecond, 0)

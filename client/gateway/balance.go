@@ -43,7 +43,8 @@ func (c *choice) balance(now time.Duration) {
 	}
 	eligible := func(f *Frontend) bool {
 		reachable := f.state == up || f.state == connecting || c.sessions.mayDial(now, f)
-		return f == c.current || (reachable && now >= f.avoidUntil)
+		isWelcome := f == c.current || (reachable && now >= f.avoidUntil)
+		return isWelcome && !c.roster.shield.covers(f)
 	}
 	drawn := c.roster.draw(c.random, eligible)
 	// If the only candidate drawn is the current frontend, and that is saturated, the spared leader
@@ -149,7 +150,7 @@ func (c *choice) replaceSpare(now time.Duration) {
 			continue
 		}
 		hasFastStandby = hasFastStandby || !f.slow
-		replaceable := !f.member && f.raced && !c.isOnTrial(f)
+		replaceable := !f.member && f.raced && !c.isOnTrial(f) && f != c.sessions.refuge
 		if replaceable && (worst == nil || (f.slow && !worst.slow)) {
 			worst = f
 		}

@@ -71,6 +71,9 @@ type choice struct {
 	// got.
 	standbys      []*Frontend
 	triedStandbys int
+	// probed got the last probe (shield.go), and gets the next too if hasProbeWon.
+	probed      *Frontend
+	hasProbeWon bool
 }
 
 // moveTo makes a frontend the current one, or none if f is nil.
@@ -166,7 +169,11 @@ func (c *choice) sessionEnded(now time.Duration, f *Frontend) {
 	}
 	if f == c.current {
 		c.current = nil
-		c.moveTo(c.standby(1))
+		next := c.standby(1)
+		if i := slices.IndexFunc(c.sessions.open, isUp); next == nil && i >= 0 {
+			next = c.sessions.open[i] // It is shielded, and gets only probes.
+		}
+		c.moveTo(next)
 	}
 	if f == c.proposed {
 		c.reject(now)
@@ -190,17 +197,17 @@ func (c *choice) standby(retry int) *Frontend {
 	// Sessions come and go during a round of retries, and none that is up may miss its turn. A new
 	// one goes next, as the best hope that is left.
 	for _, f := range c.sessions.open {
-		if f.state == up && !slices.Contains(c.standbys, f) {
+		if c.isUsable(f) && !slices.Contains(c.standbys, f) {
 			c.standbys = slices.Insert(c.standbys, c.triedStandbys, f)
 		}
 	}
-	if !slices.ContainsFunc(c.standbys[c.triedStandbys:], isUp) {
+	if !slices.ContainsFunc(c.standbys[c.triedStandbys:], c.isUsable) {
 		c.orderStandbys()
 	}
 	for c.triedStandbys < len(c.standbys) {
 		f := c.standbys[c.triedStandbys]
 		c.triedStandbys++
-		if f.state == up {
+		if c.isUsable(f) {
 			return f
 		}
 	}
@@ -210,11 +217,12 @@ func (c *choice) standby(retry int) *Frontend {
 // orderStandbys starts a round of retries, in which each of the first tries a different remedy. The
 // best other frontend comes first, which cures a lost packet or one sick frontend. A member comes
 // second at the latest, which cures the loss of all relays. If possible that is one outside the
-// gateway's zone, which cures the loss of all that zone's servers. The current frontend comes last.
+// gateway's zone, which cures the loss of all that zone's servers. While the members are shielded,
+// a relay in another zone takes that place. The current frontend comes last.
 func (c *choice) orderStandbys() {
 	order := c.standbys[:0]
 	for _, f := range c.sessions.open {
-		if f.state == up && f != c.current {
+		if c.isUsable(f) && f != c.current {
 			order = append(order, f)
 		}
 	}
@@ -222,6 +230,9 @@ func (c *choice) orderStandbys() {
 	i := slices.IndexFunc(order, func(f *Frontend) bool { return f.member && !f.atHome })
 	if i < 0 {
 		i = slices.IndexFunc(order, isMember)
+	}
+	if i < 0 {
+		i = slices.Index(order, c.sessions.refuge)
 	}
 	if i > 1 {
 		member := order[i]

@@ -39,6 +39,9 @@
 // A gateway keeps sessions with every member and a few relays (sessions.go), so a failover needs no
 // handshake. While nobody answers, it connects to every other frontend that it has heard of.
 //
+// Where relays suffice, a fleet of 500 or more keeps the members out of all four rules, unless
+// rare probes show that the members work and the relays do not (shield.go).
+//
 // # Why it is safe
 //
 // None of this affects promise P1, which package batch keeps. Whichever frontend answers, and

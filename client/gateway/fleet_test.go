@@ -36,6 +36,8 @@ type fleet struct {
 	loss                     float64
 	// namesZones tells the gateways their own zones, and those of the frontends.
 	namesZones bool
+	// size is what the members report. Zero makes them members of release 0.1.1.
+	size gateway.Fleet
 	// leaderlessUntil is when the frontends may answer what they hold.
 	leaderlessUntil time.Duration
 	// falseListings are added to every roster.
@@ -58,6 +60,8 @@ type frontend struct {
 	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many,
 	// and after the next morePauses.
 	pausesEvery, morePauses uint64
+	// handshake is added to the time that a session takes to open.
+	handshake time.Duration
 	// delay is added to each round trip from a gateway, and loss applies each way.
 	delay time.Duration
 	loss  float64
@@ -224,11 +228,23 @@ func (c *client) Connect(to *gateway.Frontend) {
 			f.after(time.Second, attempt)
 		} else {
 			c.core.Up(to)
-			c.core.TakeRoster(f.now, f.roster(fe))
+			c.takeRoster(to, fe)
 		}
 		c.tick()
 	}
-	f.after(5*ms+time.Duration(f.random.Int64N(int64(ms))), attempt)
+	handshake := 5*ms + time.Duration(f.random.Int64N(int64(ms)))
+	if fe := f.find(to.Addr); fe != nil {
+		handshake += fe.handshake
+	}
+	f.after(handshake, attempt)
+}
+
+func (c *client) takeRoster(from *gateway.Frontend, fe *frontend) {
+	f := c.fleet
+	c.core.TakeRoster(f.now, f.roster(fe))
+	if fe.listing.Member {
+		c.core.TakeFleetSize(f.now, from, uint64(f.size))
+	}
 }
 
 func (c *client) Disconnect(to *gateway.Frontend) { to.Session = nil }
@@ -239,7 +255,7 @@ func (c *client) Check(to *gateway.Frontend) {
 	f := c.fleet
 	fe := f.find(to.Addr)
 	if !fe.unreachable && !fe.cutOff && fe.frozenUntil < f.now {
-		f.after(ms, func() { c.core.TakeRoster(f.now, f.roster(fe)) })
+		f.after(ms, func() { c.takeRoster(to, fe) })
 	}
 }
 

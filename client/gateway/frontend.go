@@ -50,6 +50,9 @@ type Frontend struct {
 	// is remembered, because the rosters of release 0.1.1 have no zones.
 	atHome   bool
 	atHomeAt time.Duration
+	// fleet is the size that it has last reported. Only a member reports one, so unlike the field
+	// member, this is beyond any relay's influence.
+	fleet Fleet
 	// seed says that its address is in Config.Seeds.
 	seed bool
 	tier tier

@@ -93,6 +93,7 @@ func New[T any](config Config) *Gateway[T] {
 	g.choice.random = random
 	g.choice.roster = newRoster(config.Seeds, config.Pinned)
 	g.choice.roster.home = config.Zone
+	g.choice.roster.shield.phase = rand.New(rand.NewPCG(config.RandomSeed, 1)).Float64()
 	g.choice.sessions = newSessions(config.Network, &g.choice.roster, random)
 	g.choice.sessions.connectSeedsAndMembers(0)
 	return g
@@ -129,9 +130,22 @@ func (g *Gateway[T]) Tick(now time.Duration) (wakeAt time.Duration, mustWake boo
 		} else {
 			g.retry(now, b)
 		}
-		timeout := g.hedger.timeout(now, g.retries, now-g.askedAt, g.choice.waits.recent)
-		g.queue.SetTimeout(max(timeout, g.config.MinRetry))
+		g.queue.SetTimeout(max(g.timeout(now), g.config.MinRetry))
 	}
+}
+
+// timeout is the time from a batch that has just been sent to its retry.
+func (g *Gateway[T]) timeout(now time.Duration) time.Duration {
+	waited := now - g.askedAt
+	timeout := g.hedger.timeout(now, g.retries, waited, g.choice.waits.recent)
+	// A frontend holds a batch for seconds, and answers it as soon as an outage ends. So rarer
+	// retries cost a large fleet little.
+	timeout = max(timeout, min(waited/4, g.Fleet().TurnGap()/2, maxFleetRetryGap))
+	s := &g.choice.roster.shield
+	if s.isUp() {
+		return min(timeout, max(s.probeDueAt(g.queue.WaitingSince())-now, time.Millisecond))
+	}
+	return max(timeout, s.fallbackGap())
 }
 
 // ask sends a first attempt to the current frontend, and perhaps races another against it. While
@@ -145,12 +159,24 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 	g.stats.Batches++
 	g.choice.batches++
 	g.hedger.earn()
+	g.choice.leaveShieldedMember()
+	// The very first batch costs a member far less than the handshake did, and it may be the only
+	// one of a short-lived program.
+	if g.choice.isCovered(g.choice.current) && g.stats.Batches > 1 {
+		return
+	}
 	if substitute := g.choice.substituteAt(now); substitute != nil {
 		g.send(now, substitute, b)
 		return
 	}
 	g.send(now, g.choice.current, b)
-	if c := &g.choice; c.isSilent && isUp(c.overtaker) {
+	if relay := g.choice.relayToProbe(); relay != nil {
+		g.stats.Races++
+		g.extraSentAt = now
+		g.send(now, relay, b)
+		return
+	}
+	if c := &g.choice; c.isSilent && c.isUsable(c.overtaker) {
 		b.Retries = 1
 		g.sendRetry(now, c.overtaker, b)
 		return
@@ -169,11 +195,14 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	if now-g.askedAt > stalledAfter {
 		g.choice.sessions.widen(now, g.askedAt)
 	}
+	if member := g.choice.memberToProbe(now, g.queue.WaitingSince()); member != nil {
+		g.sendRetry(now, member, b)
+	}
 	standby := g.choice.current
 	// If two standbys have not answered either, and an election would be over by now, all our
 	// datagrams may be blocked. The current frontend then gets one retry that also goes over TCP.
 	mayBeBlocked := b.Retries > 2 && now-g.askedAt >= connectionAfter
-	if standby != nil && mayBeBlocked && !g.triedConnection {
+	if standby != nil && mayBeBlocked && !g.triedConnection && !g.choice.isCovered(standby) {
 		g.triedConnection = true
 		g.config.Network.SuspectLoss(standby, g.askedAt)
 	} else {
@@ -189,7 +218,7 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	// Whichever member comes to lead can answer a long round trip before the others.
 	for _, f := range g.choice.sessions.open {
 		isOther := f != standby && f != g.choice.current
-		if isOther && f.member && isUp(f) && g.hedger.tokens >= routineReserve/2 {
+		if isOther && f.member && g.choice.isUsable(f) && g.hedger.tokens >= routineReserve/2 {
 			g.sendRetry(now, f, b)
 		}
 	}
@@ -284,6 +313,10 @@ func (g *Gateway[T]) learn(
 ) {
 	c := &g.choice
 	roundTrip := now - sent.at
+	c.weighShield(now, from, sent.at, useful)
+	if g.choice.isCovered(from) {
+		return // A probe's answer is no reason to move.
+	}
 	// A request first waits for its batch to be sent, for up to the longer of the round trip and
 	// the interval, and then for a round trip. The cost by which frontends are compared is half of
 	// that longest wait, so without pacing it is just the round trip.
@@ -324,7 +357,7 @@ func (g *Gateway[T]) learn(
 // frontend that offers pacing. A standby sets the pace only while it is the substitute.
 func (g *Gateway[T]) Pace(by *Frontend, gap time.Duration) {
 	if gap, setsPace := g.choice.obey(by, g.askedAt, gap); setsPace {
-		g.queue.Pace(gap)
+		g.queue.Pace(max(gap, g.choice.roster.shield.fallbackGap()))
 		g.queue.SetLeastHeld(g.choice.waits.held.least())
 	}
 }
@@ -338,7 +371,13 @@ func (g *Gateway[T]) Up(f *Frontend) {
 		g.choice.moveTo(f)
 		g.queue.Restart()
 	}
+	// A shielded gateway has no member to hedge to, so a new relay may be its only way.
+	isAwaited := g.choice.isCovered(g.choice.current) ||
+		(g.choice.roster.shield.isUp() && g.retries > 0 && g.choice.sessions.stalled)
 	g.choice.takeFirstChoice()
+	if isAwaited && !f.member {
+		g.queue.Restart()
+	}
 }
 
 // Down says that a session has ended, or could not be opened.

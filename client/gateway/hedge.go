@@ -33,6 +33,8 @@ const (
 	// gateway, which is fewer messages than a busy gateway would have sent anyway.
 	minRetryGap = 8 * time.Millisecond
 	maxRetryGap = batch.MaxRetryGap
+	// maxFleetRetryGap takes its place in a large fleet.
+	maxFleetRetryGap = time.Second
 	// Once two standbys have had their turns, the first retry after connectionAfter goes to the
 	// current frontend. It is sent over TCP too, which helps if all datagrams are blocked.
 	connectionAfter = batch.ElectionTime

@@ -106,7 +106,7 @@ func racesBefore(a, b *Frontend) bool {
 // more tokens to be left than the one before.
 func (c *choice) isDueToRace(now time.Duration, f *Frontend, tokens float64) bool {
 	switch {
-	case f == c.current || f.state != up || tokens < trialReserve:
+	case f == c.current || !c.isUsable(f) || tokens < trialReserve:
 		return false
 	case c.isOnTrial(f):
 		return now >= f.raceAt

@@ -59,6 +59,7 @@ type roster struct {
 	overflow *Frontend
 	// relaysSuffice says that all members are spared.
 	relaysSuffice bool
+	shield        shield
 }
 
 func newRoster(seeds []string, pinned bool) roster {

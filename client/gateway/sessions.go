@@ -49,6 +49,8 @@ type sessions struct {
 	// random, and breaks ties between standbys, so that the gateways of a failed frontend spread
 	// over all the others.
 	open []*Frontend
+	// refuge is a spare relay in another zone, or nil. See keepRefuge.
+	refuge *Frontend
 	// dials is the tokens in the bucket for handshakes.
 	dials float64
 	// stalled says that nobody answers. No session is closed then, because any of them may be the
@@ -187,7 +189,10 @@ func (s *sessions) maintain(now time.Duration, current, proposed, overtaker *Fro
 	if s.roster.pinned {
 		return
 	}
-	isSpare := func(f *Frontend) bool { return !f.member && f != current && f != proposed }
+	s.refuge = s.keepRefuge(now, current)
+	isSpare := func(f *Frontend) bool {
+		return !f.member && f != current && f != proposed && f != s.refuge
+	}
 	if s.count(isUp) < fewSessions {
 		s.connectSeedsAndMembers(now)
 	} else if !s.stalled {
@@ -249,8 +254,8 @@ func isWorseSpare(a, b *Frontend) bool {
 // check sends the Check frames that are due.
 func (s *sessions) check(now time.Duration, current *Frontend) {
 	for _, f := range s.open {
-		gap := standbyCheckGap
-		if f == current {
+		gap := f.fleet.CheckGap()
+		if f == current && !s.roster.shield.covers(f) {
 			gap = currentCheckGap
 		}
 		if f.state == up && now-f.checkedAt >= gap {

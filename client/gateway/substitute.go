@@ -48,7 +48,7 @@ func (c *choice) chooseSubstitute(now time.Duration) (best *Frontend) {
 		return nil
 	}
 	for _, f := range c.sessions.open {
-		isCalm := f != c.current && f.state == up && f.demand.recalledAt(now) < pause/2
+		isCalm := f != c.current && c.isUsable(f) && f.demand.recalledAt(now) < pause/2
 		if isCalm && (best == nil || c.compareStandbys(f, best) < 0) {
 			best = f
 		}
@@ -58,7 +58,7 @@ func (c *choice) chooseSubstitute(now time.Duration) (best *Frontend) {
 
 // substituteAt returns the frontend that takes the current one's batches, or nil if none does.
 func (c *choice) substituteAt(now time.Duration) *Frontend {
-	if c.substitute != nil && c.substitute.state == up && now < c.current.demand.endsAt() {
+	if c.substitute != nil && c.isUsable(c.substitute) && now < c.current.demand.endsAt() {
 		return c.substitute
 	}
 	return nil

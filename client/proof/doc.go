@@ -50,4 +50,71 @@
 //
 // File shared.go has the older scheme, which a group uses until its upgrade is finalized.
 // journal/relay-proofs.md and journal/own-secrets.md have the other designs, and the cost.
+//
+// # Getting the keys
+//
+// The rest of this comment is the wire format, for a client in another language. Sizes in brackets
+// are in bytes, and docs/fast-lane.md has the frames. A relay that does not set bit 2 of its
+// Welcome's serial offers no proofs, and must not be used.
+//
+// The gateway's key pair is X25519. Its ID is the first 10 bytes of PBKDF2-HMAC-SHA256 of the
+// public key, with the salt "Meridian gateway ID" and 256 rounds. It asks each member for GET
+// /revocations?recipient=HEX, with the public key. Adding &known=VERSION, from the last answer,
+// makes that a long poll. Unless the version is unchanged, the answer's "keys" has one or two
+// entries, with these fields:
+//
+//   - "sealed" is, in base64, the member's one-time X25519 public key (32), and an AES-128-GCM
+//     message with a nonce of zeros. Its key is HKDF-SHA256 of the shared secret, with that public
+//     key and then the gateway's as the salt, and "Meridian proof key" as the info. The message is
+//     the cluster, the generation and a mark (8 each), and the key (16).
+//   - "voided_by" lists revocations. The key is dropped if any of them is in any member's
+//     "revoked", or if the connection's certificate is revoked or expires.
+//
+// A key is never taken from a relay. A gateway that reaches no member sends "MRTN" to a relay, in
+// place of "MRFL". The relay answers with one byte of length and the address of a member of its
+// choice, and then carries up to 64 KiB to that member, and 16 MiB more back, for 4 s. The gateway
+// makes a second TLS handshake through that tunnel, checks that the other end is a member, and asks
+// as above. It asks again when the "version" changes in the relay's answer to the long poll GET
+// /revocations/count?known=VERSION.
+//
+// The only member in reach may be revoked. So a gateway asks for GET /revocations?nonce=TEXT, with
+// up to 64 random characters, and checks the answer's "endorsement" (client/revoked/second.go). It
+// takes no answers once 5 minutes have passed with neither a new endorsement nor answers from two
+// members (client/revoked/lapse.go).
+//
+// # The claim and the proof
+//
+// The claim follows the delay in an Ask. It is the gateway's ID (10), a nonce from a secure
+// generator (10), and the count again (4). A relay appends up to 49 claims to a Poll or a Detour,
+// and their counts must add up to its own. The member appends a tag (8) for each claim to its
+// reply, and then the number of tags (1).
+//
+// The proof follows the time held in an Answer. It is a list of statements, of which the first is
+// the leader's grant. Each has four fields:
+//
+//   - The basis (1) is 3 for a reply to a Poll that ends with two clocks (16; see package
+//     fastlane), 1 for one without them, and 2 for a grant that a member has confirmed in a Detour.
+//   - The length of the statement (1).
+//   - The statement is the body of that PollReply or DetourResult, without its tags.
+//   - The tag (8) is the lower 6 bytes of SipHash-2-4, under its author's key, of the claim, the
+//     offset (8), the basis and the statement. The upper 2 bytes of that key's mark follow. The
+//     offset is the grant's last timestamp, less the Answer's last timestamp.
+//
+// A statement whose mark is that of no key is passed over. The Answer is accepted only if the grant
+// and every other statement that is left has the right tag under some key with its mark, and one of
+// these holds:
+//
+//   - The grant's basis is 2.
+//   - More than half of the grant's voters have made a statement whose term is not above the
+//     grant's. Beside the grant itself, a statement counts only if both have basis 3. Its group's
+//     clock, unless 0, may be behind the grant's by at most 1,500 ms. In the grant's term, its
+//     leader's clock may be ahead of the grant's by at most twice the time since the claim was
+//     made, and 500 ms.
+//
+// If a statement that was passed over is needed, the gateway drops the Answer and gets more keys.
+// After any other refusal it closes the session, and asks elsewhere. Package client keeps away from
+// that address for 250 ms, and for four times as long after each further refusal, up to 5 minutes.
+//
+// Until an upgrade is finalized, a member's answer lacks "uses_own_secret", and replies have basis
+// 1. A new client need not implement that scheme, and can use only members in such a group.
 package proof

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Home says which cluster a process belongs to.
@@ -35,6 +36,8 @@ type Home struct {
 	Line func(addr string) Line
 	// Relays, if set, returns the relays that the process uses. They need not be seeds.
 	Relays func() []string
+	// DialGap, if set, is how long the process may wait for its turn to connect to a member.
+	DialGap func() time.Duration
 }
 
 // witness is a certificate, and the seed at which it answered, if that was a seed.

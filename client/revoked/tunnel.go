@@ -80,6 +80,14 @@ func (w *Watcher) NeedsTunnels() bool {
 	return w.screen.home.Tunnel != nil && (!w.hearsEnoughDirectly() || w.areVouchersDue())
 }
 
+// relayGrace gives a large fleet the time to connect again to members that have restarted.
+func (w *Watcher) relayGrace() time.Duration {
+	if dialGap := w.screen.home.DialGap; dialGap != nil {
+		return relayGrace + 8*dialGap()
+	}
+	return relayGrace
+}
+
 // followRelays runs followRelay for each relay, for as long as tunnels are needed.
 func (w *Watcher) followRelays() {
 	following := map[string]context.CancelFunc{}
@@ -87,7 +95,7 @@ func (w *Watcher) followRelays() {
 	for sleep(w.life, retryPause) {
 		var relays []string
 		if !w.NeedsTunnels() {
-			graceEnds = time.Now().Add(jitter(relayGrace))
+			graceEnds = time.Now().Add(jitter(w.relayGrace()))
 		} else if time.Now().After(graceEnds) {
 			w.mu.Lock()
 			relays = slices.Collect(maps.Keys(w.relays))

@@ -1,5 +1,5 @@
 // Package routefeed is the protocol by which gateways get routes before they need them. It is a
-// core, which the client and the servers share. docs/route-feed.md has the wire format.
+// core, which the client and the servers share. docs/route-feed.md says how to use it.
 //
 // # The problem
 //
@@ -58,4 +58,64 @@
 // takes only a few bytes of such changes, and gateways go by the storage nodes' word meanwhile.
 //
 // journal/route-feed.md has the other designs, and the measurements.
+//
+// # The wire format
+//
+// A frontend that sets bit 12 of its Welcome's serial takes a Feed frame, kind 40. Like a Call
+// (package fastlane), that is answered by Results, and can be cancelled. A session may have 8 open.
+// A member also takes the same request as the body of POST /route/v1/feed, which is how other
+// members and relays ask.
+//
+// A number is an unsigned LEB128 varint. A string is its length as a number, and then its bytes. A
+// hash is the first 20 bytes of a block's SHA-256.
+//
+// A block is its level (a number), its start and its end (strings), and then records in the order
+// of their keys. An empty end is the end of all keys. A record is two strings: its key, without the
+// prefix that the block's start and end have in common, and its value. Except at level 3, the first
+// key is the block's start, and each record covers the keys up to the next. The value depends on
+// the level:
+//
+//   - Level 0, a page: nothing, if its keys have no route. Otherwise the index of the leading
+//     replica (1 byte), and then numbers: the range's ID, its version, its conf_ver, and for each
+//     replica its ID XOR the range's ID, and its node's ID.
+//   - Level 1, a section: the hash of the page that covers the record's keys.
+//   - Level 2, the root: the hash of such a section.
+//   - Level 3, the nodes: a storage node's address. The key is its ID, in 8 bytes, big-endian.
+//
+// An edition's contents are the hash of the root, and then that of the nodes. A position in it is
+// three numbers: a level, the index of a section in the root, and that of a page in the section. An
+// index that does not apply is 0.
+//
+// A request's first byte says what it is:
+//
+//   - 1 is a poll. It has the contents that the caller has, or zeros, and then two timestamps as
+//     numbers: after and quiet_until.
+//   - 2 is the same, for a signed head.
+//   - 3 is a fetch. It has the contents of an edition, and 1 to 64 positions.
+//
+// An answer begins with 0, or with 1 and a reason to ask another server, or with 2 if the server is
+// busy and should be asked again in about a second. The answer to a fetch has each block as a
+// string, and ends early once it has 128 KiB.
+//
+// A poll waits for a head whose date is above after. If the contents are the caller's, the date
+// must be above quiet_until too. The answer has the head as a string, and then any number of steps
+// as strings. A head is "route feed 1", a zero byte, the cluster's ID and the date as numbers, and
+// the contents. A signed head is that inside a signed statement (package statement).
+//
+// A step leads from one edition to the next. It has the next contents, and then for each new block,
+// parents first, its position and a patch as a string. The patch applies to the earlier edition's
+// block of that level which holds the new block's start. It is a list of edits: the bytes to keep
+// and the bytes to skip (numbers), and a string to insert. What is left after the last edit is
+// kept. A client may ignore the steps, and fetch those blocks.
+//
+// # What a client must do
+//
+//  1. Take a new timestamp for each poll's after. Refuse a head whose date is not above it, or
+//     which is of another cluster.
+//  2. Under TLS, ask a relay for a signed head. Check that the signer's certificate has the role
+//     member, and is not revoked.
+//  3. Use a block only if its hash is the one in the head or in its parent, whether it was fetched
+//     or patched.
+//  4. Do not let a page's route replace a newer one from a lookup.
+//  5. Pause for 450 ms before the next poll.
 package routefeed

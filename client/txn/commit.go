@@ -30,14 +30,35 @@ const (
 
 // Commit writes all of the transaction's changes, or none. An error means none, unless it is
 // ErrUndetermined. A second call returns the result of the first.
+//
+// If transactions with just these keys have lost twice in a row, Commit waits for their turn before
+// it returns ErrConflict, for up to 10 s. So run the transaction again at once.
 func (t *Txn) Commit(ctx context.Context) error {
+	if t.hasEnded || len(t.writes) == 0 {
+		return t.commit(ctx, 0)
+	}
+	db := t.snapshot.db
+	tries := db.losers.resume(t)
+	err := t.commit(ctx, tries.seniority)
+	if errors.Is(err, ErrConflict) {
+		tries.lose(ctx, t)
+		if db.losers.remember(t, tries) {
+			return err
+		}
+	}
+	tries.leave(db)
+	return err
+}
+
+// commit takes the seniority of the transaction's earlier tries, or 0.
+func (t *Txn) commit(ctx context.Context, seniority uint64) error {
 	if t.hasEnded {
 		return t.result
 	}
 	t.hasEnded = true
 	defer t.hold.Release()
 	if len(t.writes) > 0 {
-		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS())}
+		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS()), seniority: seniority}
 		t.commitTS, t.result = c.run(ctx)
 	}
 	return t.result
@@ -49,6 +70,8 @@ type commit struct {
 	txn     *Txn
 	startTS uint64
 	primary []byte
+	// seniority is as in package turn.
+	seniority uint64
 
 	mu sync.Mutex
 	// mayBeLocked has the keys of each prewrite that was not refused.
@@ -65,9 +88,7 @@ func (c *commit) run(ctx context.Context) (client.Timestamp, error) {
 				"%d and %d", key, len(key), len(write.Value), MaxKeyBytes, MaxValueBytes)
 		}
 	}
-	batches, err := c.db.batches(ctx, keys, func(key []byte) int {
-		return len(key) + len(c.primary) + len(c.txn.writes[string(key)].Value)
-	})
+	batches, err := c.db.batches(ctx, keys, c.prewriteBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -81,6 +102,10 @@ func (c *commit) run(ctx context.Context) (client.Timestamp, error) {
 	return commitTS, c.finish(ctx, rest, commitTS)
 }
 
+func (c *commit) prewriteBytes(key []byte) int {
+	return len(key) + len(c.primary) + len(c.txn.writes[string(key)].Value)
+}
+
 // decide locks all keys, and commits the primary. It returns the batches that are still locked.
 func (c *commit) decide(
 	ctx context.Context, batches [][][]byte,
@@ -89,7 +114,7 @@ func (c *commit) decide(
 	defer cancel()
 	renewals := time.AfterFunc(renewalInterval, func() { c.keepAlive(ctx) })
 	defer renewals.Stop()
-	if err := c.db.sendAll(ctx, batches, c.prewrite); err != nil {
+	if err := c.db.sendAll(ctx, batches, c.prewriteBytes, c.prewrite); err != nil {
 		return 0, nil, err
 	}
 	commitTS, count, err := c.commitPrimary(ctx, batches[0])
@@ -132,8 +157,10 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 	}
 	var pauses backoff
 	for {
+		header := to.header()
+		header.TaskId = c.seniority
 		reply, err := call(ctx, to, tikvpb.TikvClient.KvPrewrite, &kvrpcpb.PrewriteRequest{
-			Context: to.header(), Mutations: mutations, PrimaryLock: c.primary,
+			Context: header, Mutations: mutations, PrimaryLock: c.primary,
 			StartVersion: c.startTS, LockTtl: c.timeToLive(), TxnSize: uint64(len(c.txn.writes)),
 			MinCommitTs: c.startTS + 1, // This lets a reader raise it, and so need not wait.
 		})
@@ -225,15 +252,14 @@ func (c *commit) finish(ctx context.Context, rest [][][]byte, commitTS client.Ti
 	if len(rest) == 0 {
 		return nil
 	}
-	commitRest := func(ctx context.Context) error {
-		return c.db.sendAll(ctx, rest, func(ctx context.Context, to target, keys [][]byte) error {
-			objection, err := c.commitKeys(ctx, to, keys, commitTS)
-			if err != nil {
-				return err
-			}
-			return errorOf(objection)
-		})
+	send := func(ctx context.Context, to target, keys [][]byte) error {
+		objection, err := c.commitKeys(ctx, to, keys, commitTS)
+		if err != nil {
+			return err
+		}
+		return errorOf(objection)
 	}
+	commitRest := func(ctx context.Context) error { return c.db.sendAll(ctx, rest, keyBytes, send) }
 	if c.db.certs == nil {
 		c.db.cleanUp(func(ctx context.Context) { _ = commitRest(ctx) })
 		return nil
@@ -254,14 +280,15 @@ func (c *commit) rollBack(ctx context.Context) {
 	for _, keys := range c.mayBeLocked {
 		batches = append(batches, keys)
 	}
+	send := func(ctx context.Context, to target, keys [][]byte) error {
+		request := &kvrpcpb.BatchRollbackRequest{
+			Context: to.header(), Keys: keys, StartVersion: c.startTS,
+		}
+		_, err := call(ctx, to, tikvpb.TikvClient.KvBatchRollback, request)
+		return err
+	}
 	done := c.db.cleanUp(func(ctx context.Context) {
-		_ = c.db.sendAll(ctx, batches, func(ctx context.Context, to target, keys [][]byte) error {
-			request := &kvrpcpb.BatchRollbackRequest{
-				Context: to.header(), Keys: keys, StartVersion: c.startTS,
-			}
-			_, err := call(ctx, to, tikvpb.TikvClient.KvBatchRollback, request)
-			return err
-		})
+		_ = c.db.sendAll(ctx, batches, keyBytes, send)
 	})
 	select {
 	case <-done:

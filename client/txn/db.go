@@ -49,7 +49,10 @@ type options struct {
 }
 
 // WithCertificates uses mutual TLS, and refuses every server whose certificate has been revoked.
-// Pass it whenever the cluster has certificates. With nil, it does nothing.
+// With nil, it does nothing.
+//
+// It is off because it needs certificates. Turn it on whenever the cluster has them. client.WithTLS
+// says what TLS costs. See journal/one-port-and-roles.md and journal/revocation.md.
 func WithCertificates(certs *client.Certificates) Option {
 	return func(o *options) { o.certs = certs }
 }
@@ -64,9 +67,12 @@ func WithClientOptions(opts ...client.Option) Option {
 func InZone(name string) Option { return WithClientOptions(client.InZone(name)) }
 
 // WithInterceptor passes every call of TiKV's protocol through intercept, as for tracing.
+//
+// It is off because only the caller has somewhere to put a trace, and its cost was not measured.
+// Turn it on to see which call makes a transaction slow. See journal/transaction-client.md.
 func WithInterceptor(intercept grpc.UnaryClientInterceptor) Option {
 	return func(o *options) {
-		o.interceptors = append(o.interceptors, exceptRouteChecks(intercept))
+		o.interceptors = append(o.interceptors, onlyTiKVCalls(intercept))
 	}
 }
 
@@ -81,6 +87,7 @@ type DB struct {
 	router  *client.Router
 	nodes   *nodes
 	leaders leaders
+	losers  losers
 	// routeChecker is used only under TLS.
 	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.

@@ -6,7 +6,9 @@
 // Transactions are optimistic, and have snapshot isolation. A transaction reads the keys as they
 // were at its start timestamp, and keeps its writes in memory. Commit then writes all of them or
 // none. It fails with ErrConflict if another transaction has written one of those keys since the
-// start. Keys that were only read are not checked, unless they are passed to Txn.Lock.
+// start. Keys that were only read are not checked, unless they are passed to Txn.Lock. Commit also
+// fails so if an older transaction, which has lost conflicts, is waiting for one of those keys
+// (package turn).
 //
 // Every write ends in one of three ways. With no error, it is committed. With ErrUndetermined, it
 // may be committed, and DB.TxnStatus tells which. With any other error, it never will be.

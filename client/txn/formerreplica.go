@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/meridian/client/routecheck"
+	"github.com/ledgerline/meridian/client/turn"
 )
 
 var errFormerReplica = errors.New("the coordinator no longer names this replica for these keys")
@@ -65,13 +66,13 @@ func (db *DB) askAboutRoutes(
 	return reply.Value, nameOf(server), err
 }
 
-// exceptRouteChecks keeps an application's interceptor to the requests of TiKV's protocol.
-func exceptRouteChecks(intercept grpc.UnaryClientInterceptor) grpc.UnaryClientInterceptor {
+// onlyTiKVCalls keeps an application's interceptor to the requests of TiKV's protocol.
+func onlyTiKVCalls(intercept grpc.UnaryClientInterceptor) grpc.UnaryClientInterceptor {
 	return func(
 		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
-		if method == routecheck.Method {
+		if method == routecheck.Method || method == turn.Method {
 			return invoke(ctx, method, request, reply, conn, options...)
 		}
 		return intercept(ctx, method, request, reply, conn, invoke, options...)

@@ -23,8 +23,10 @@ const (
 	// up to 4 MiB in one step, so a commit that it confirms has left none of its keys locked.
 	batchKeys  = 256
 	batchBytes = 256 << 10
-	// requestsAtOnce of one call are under way together.
-	requestsAtOnce = 16
+	// requestsAtOnce of one call are under way together, if they are full. Smaller ones share that
+	// room, up to smallRequestsAtOnce. journal/transaction-client.md has the measurements.
+	requestsAtOnce      = 16
+	smallRequestsAtOnce = 256
 )
 
 // rangeOf locates a key.
@@ -149,13 +151,16 @@ func (db *DB) sendBatch(ctx context.Context, keys [][]byte, try keysTry) error {
 	return nil
 }
 
-// sendAll sends batches side by side. At the first error it gives the others up.
-func (db *DB) sendAll(ctx context.Context, batches [][][]byte, try keysTry) error {
+// sendAll sends batches side by side. At the first error it gives the others up. sizeOf is as for
+// batches.
+func (db *DB) sendAll(
+	ctx context.Context, batches [][][]byte, sizeOf func(key []byte) int, try keysTry,
+) error {
 	if len(batches) == 1 {
 		return db.sendBatch(ctx, batches[0], try)
 	}
 	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(requestsAtOnce)
+	requests.SetLimit(countAtOnce(batches, sizeOf))
 	for _, keys := range batches {
 		requests.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -166,6 +171,23 @@ func (db *DB) sendAll(ctx context.Context, batches [][][]byte, try keysTry) erro
 	}
 	return requests.Wait()
 }
+
+// countAtOnce keeps the keys and the bytes under way within those of requestsAtOnce full batches.
+func countAtOnce(batches [][][]byte, sizeOf func(key []byte) int) int {
+	count := smallRequestsAtOnce
+	for _, keys := range batches {
+		size := 1 // The empty key has no bytes.
+		for _, key := range keys {
+			size += sizeOf(key)
+		}
+		count = min(count, requestsAtOnce*batchKeys/max(len(keys), 1))
+		count = min(count, requestsAtOnce*batchBytes/size)
+	}
+	return max(count, requestsAtOnce)
+}
+
+// keyBytes is the size of a key in a request that has no values.
+func keyBytes(key []byte) int { return len(key) }
 
 func isAmong(key []byte, sorted [][]byte) bool {
 	_, found := slices.BinarySearchFunc(sorted, key, bytes.Compare)

@@ -31,3 +31,17 @@ func TestFirstKeyFromPartsKeysAsTheBoundDoes(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySmallRequestsAreSentInGreaterNumbers(t *testing.T) {
+	for _, c := range []struct{ keys, bytesEach, want int }{
+		{1, 0, smallRequestsAtOnce},
+		{batchKeys / 2, 1, 2 * requestsAtOnce},
+		{batchKeys, 1, requestsAtOnce},
+		{1, MaxValueBytes, requestsAtOnce},
+	} {
+		batches := [][][]byte{make([][]byte, c.keys), make([][]byte, 1)}
+		if got := countAtOnce(batches, func([]byte) int { return c.bytesEach }); got != c.want {
+			t.Errorf("%+v: %d requests are sent at once", c, got)
+		}
+	}
+}

@@ -36,20 +36,20 @@ func (s *Snapshot) BatchGet(ctx context.Context, keys [][]byte) (map[string][]by
 		return nil, err
 	}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
-	batches, err := s.db.batches(ctx, keys, func(key []byte) int { return len(key) })
+	batches, err := s.db.batches(ctx, keys, keyBytes)
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	all := make(map[string][]byte, len(keys))
-	err = s.db.sendAll(ctx, batches, func(ctx context.Context, to target, keys [][]byte) error {
+	read := func(ctx context.Context, to target, keys [][]byte) error {
 		found, err := s.readPastLocks(ctx, to, keys)
 		mu.Lock()
 		defer mu.Unlock()
 		maps.Copy(all, found)
 		return err
-	})
-	if err != nil {
+	}
+	if err := s.db.sendAll(ctx, batches, keyBytes, read); err != nil {
 		return nil, err
 	}
 	return all, nil

@@ -9,9 +9,12 @@ import (
 
 // Update runs change in a new transaction, and commits that unless change fails. After a conflict
 // it does both again, for up to a minute, so change must have no effect outside the transaction.
+// Transactions that keep losing take turns, across all gateways, with the oldest first.
 func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 	began := time.Now()
 	var pauses backoff
+	var tries contender
+	defer tries.leave(db)
 	for {
 		t, err := db.Begin(ctx)
 		if err != nil {
@@ -21,9 +24,13 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 			t.Rollback()
 			return err
 		}
-		err = t.Commit(ctx)
+		err = t.commit(ctx, tries.seniority)
 		if !errors.Is(err, ErrConflict) || time.Since(began) > patience {
 			return err
+		}
+		tries.lose(ctx, t)
+		if tries.hasTurn {
+			continue
 		}
 		if ended := pauses.wait(ctx); ended != nil {
 			return errors.Join(ended, err)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/everything"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 	"github.com/ledgerline/meridian/internal/lab/bench/rig"
@@ -145,7 +146,7 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 func (c *benchAllCmd) Run(ctx context.Context) error {
 	config, err := c.config()
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	if config.NeedsNetwork() {
 		if err := network.Isolate(); err != nil {
@@ -154,7 +155,7 @@ func (c *benchAllCmd) Run(ctx context.Context) error {
 	}
 	config.Cluster.CPUs, err = rig.SetAside(c.ServerCores)
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	report, err := everything.Run(ctx, config)
 	if len(report.Rows) == 0 {

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/checks/bank"
 )
 
 type benchBankCmd struct {
-	cli.AddrFlag
-	cli.CertsFlag
+	cmdline.AddrFlag
+	cmdline.CertsFlag
 	cli.JSONFlag
 	Duration time.Duration `default:"10s" help:"How long to transfer for."`
 	Rate     float64       `help:"Transfers a second, timed from when each was due. By default, as many as the workers can do."`
@@ -32,7 +33,7 @@ Each run has accounts of its own, so several can share a cluster.
 
 func (c *benchBankCmd) Run(ctx context.Context) error {
 	if c.Duration <= 0 || c.Rate < 0 || c.Workers < 1 || c.Accounts < 2 {
-		return cli.BadInput(errors.New("a bank needs a --duration, " +
+		return cmdline.BadInput(errors.New("a bank needs a --duration, " +
 			"a --rate that is not negative, at least 1 of --workers and 2 of --accounts"))
 	}
 	if _, err := c.Identity(); err != nil {
@@ -52,7 +53,7 @@ func (c *benchBankCmd) Run(ctx context.Context) error {
 		},
 	})
 	if err != nil && len(report.Timeline) == 0 && report.Violations == 0 {
-		return cli.Unavailable(err)
+		return cmdline.Unavailable(err)
 	}
 	if c.JSON {
 		err = errors.Join(err, cli.PrintJSON(report))

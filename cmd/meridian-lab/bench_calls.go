@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/calls"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 	"github.com/ledgerline/meridian/internal/lab/bench/rig"
@@ -34,7 +35,7 @@ Examples:
 
 func (c *benchCallsCmd) Run(ctx context.Context) error {
 	if c.Stores < 3 || c.Ranges < 1 {
-		return cli.BadInput(errors.New("give at least 3 --stores, and at least 1 of --ranges"))
+		return cmdline.BadInput(errors.New("give at least 3 --stores, and at least 1 of --ranges"))
 	}
 	self, err := os.Executable()
 	if err != nil {
@@ -60,10 +61,10 @@ for a random time and then blocks on a timestamp. The p50 and p99 are of that ca
 func (c *benchCallerCmd) Run(ctx context.Context) error {
 	isBadShare := func(share float64) bool { return !(share >= 0 && share < 1) }
 	if slices.ContainsFunc(c.Busy, isBadShare) {
-		return cli.BadInput(errors.New("--busy must be at least 0 and below 1, such as 0.8"))
+		return cmdline.BadInput(errors.New("--busy must be at least 0 and below 1, such as 0.8"))
 	}
 	if !(c.Rate > 0 && c.Rate <= 1e6) || c.Cores < 1 || c.Duration <= 0 {
-		return cli.BadInput(
+		return cmdline.BadInput(
 			errors.New("--rate, --cores and --duration must be positive, and --rate at most 1e6"))
 	}
 	serverCores, err := rig.SetAside(0)

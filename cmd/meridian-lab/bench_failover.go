@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/failover"
 	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
@@ -79,7 +80,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 		config.Kinds = failover.Kinds(c.Relays, len(config.Sites) > 0)
 	}
 	if err := config.Check(); err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	if config.NeedsNetwork() {
 		err = network.Isolate()
@@ -89,7 +90,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 	}
 	config.Cluster.CPUs, err = rig.SetAside(c.ServerCores)
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 
 	report, err := failover.Run(ctx, config)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/gaps"
 	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 )
@@ -35,7 +36,7 @@ Examples:
 
 func (c *benchGapsCmd) Run(ctx context.Context) (err error) {
 	if c.Stores < 3 || c.Ranges < gaps.Accounts || c.Ranges > gaps.MaxRanges {
-		return cli.BadInput(fmt.Errorf("give at least 3 --stores, and %d to %d --ranges",
+		return cmdline.BadInput(fmt.Errorf("give at least 3 --stores, and %d to %d --ranges",
 			gaps.Accounts, gaps.MaxRanges))
 	}
 	config := gaps.Config{
@@ -44,7 +45,7 @@ func (c *benchGapsCmd) Run(ctx context.Context) (err error) {
 	if c.ServerCores != 0 {
 		config.CPUs, err = rig.SetAside(c.ServerCores)
 		if err != nil {
-			return cli.BadInput(err)
+			return cmdline.BadInput(err)
 		}
 	}
 	var reports []gaps.Report

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/probe"
 	"github.com/ledgerline/meridian/internal/lab/checks/bank"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -15,8 +16,8 @@ import (
 )
 
 type benchProbeCmd struct {
-	cli.AddrFlag
-	cli.CertsFlag
+	cmdline.AddrFlag
+	cmdline.CertsFlag
 	cli.JSONFlag
 	StartAt  int64           `placeholder:"UNIX-SECONDS" help:"Begin measuring at this time, as 'bench timestamps' does. By default, at once."`
 	Duration time.Duration   `default:"1m" help:"How long to measure."`
@@ -37,7 +38,7 @@ nothing is balanced on a partial range map. Run it on a machine that the faults 
 
 func (c *benchProbeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if c.Duration <= 0 || c.Rate < 0 || c.Workers < 1 || c.Accounts < 2 {
-		return cli.BadInput(errors.New("give a --duration, a --rate that is not negative, " +
+		return cmdline.BadInput(errors.New("give a --duration, a --rate that is not negative, " +
 			"at least 1 of --workers and 2 of --accounts"))
 	}
 	id, err := c.Identity()
@@ -62,7 +63,7 @@ func (c *benchProbeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if c.StartAt != 0 {
 		config.StartAt = time.Unix(c.StartAt, 0)
 		if time.Until(config.StartAt) < 0 {
-			return cli.BadInput(errors.New("--start-at has passed: choose a later time"))
+			return cmdline.BadInput(errors.New("--start-at has passed: choose a later time"))
 		}
 	}
 	report, err := probe.Run(ctx, config)

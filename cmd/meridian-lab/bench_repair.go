@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/heal"
 	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 )
@@ -88,7 +89,7 @@ func (c *benchRepairCmd) Run(ctx context.Context) error {
 		cpus, err = rig.SetAside(c.ServerCores)
 	}
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	var table io.Writer = os.Stdout
 	if c.JSON {

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/reports"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
 type benchReportsCmd struct {
-	cli.AddrFlag
-	cli.CertsFlag
+	cmdline.AddrFlag
+	cmdline.CertsFlag
 	cli.JSONFlag
 	Stores int `default:"320" help:"Storage nodes to make up, each with a connection of its own."`
 	Ranges int `default:"640000" help:"Ranges that they report."`
@@ -35,7 +36,7 @@ func (c *benchReportsCmd) Help() string {
 
 func (c *benchReportsCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if c.Stores < 1 || c.Stores > 10_000 || c.Ranges < 1 || c.Ranges > 10_000_000 || c.Stay < 0 {
-		return cli.BadInput(errors.New("give 1 to 10,000 --stores, 1 to 10,000,000 --ranges, " +
+		return cmdline.BadInput(errors.New("give 1 to 10,000 --stores, 1 to 10,000,000 --ranges, " +
 			"and a --stay that is not negative"))
 	}
 	id, err := c.Identity()
@@ -53,7 +54,7 @@ func (c *benchReportsCmd) Run(ctx context.Context, m *machine.Machine) error {
 	})
 	switch {
 	case errors.Is(err, reports.ErrInUse):
-		return cli.Refused(err)
+		return cmdline.Refused(err)
 	case err != nil:
 		return err
 	case c.JSON:

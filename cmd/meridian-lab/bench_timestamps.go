@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 )
 
@@ -30,11 +31,11 @@ func (f gatewayFlags) plan() (load.Plan, error) {
 }
 
 type benchTimestampsCmd struct {
-	cli.AddrFlag
+	cmdline.AddrFlag
 	Load     gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
 	Duration time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
 	Zone     string        `placeholder:"NAME" help:"The zone that the gateways are in. The stock client cannot use it."`
-	cli.CertsFlag
+	cmdline.CertsFlag
 	cli.JSONFlag
 
 	Ranges    int     `group:"Routes" placeholder:"N" help:"Give each gateway a Router, for a cluster that 'meridian-store --layout' gave this many ranges."`
@@ -72,14 +73,14 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Duration <= 0 {
-		return cli.BadInput(errors.New("--duration must be positive, such as 30s"))
+		return cmdline.BadInput(errors.New("--duration must be positive, such as 30s"))
 	}
 	plan.Addrs = c.Addr
 	plan.Certs = c.Certs
 	plan.Duration = c.Duration
 	ownZone, err := zone.Parse(c.Zone)
 	if err != nil {
-		return cli.BadInput(fmt.Errorf("--zone: %w", err))
+		return cmdline.BadInput(fmt.Errorf("--zone: %w", err))
 	}
 	plan.Zones = []zone.Name{ownZone}
 	plan.Save = c.Save
@@ -89,27 +90,27 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	plan.RouteRate = c.RouteRate
 	plan.FollowsFeed = c.Feed
 	if c.Ranges < 0 || (c.Ranges == 0 && (c.RouteRate > 0 || c.Feed)) {
-		return cli.BadInput(errors.New("--route-rate and --feed need --ranges, above 0"))
+		return cmdline.BadInput(errors.New("--route-rate and --feed need --ranges, above 0"))
 	}
 	if c.StartAt != 0 {
 		plan.StartAt = time.Unix(c.StartAt, 0)
 	}
 	if err := plan.Check(); err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	plan, err = plan.Deal(c.Part, c.Parts)
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	plan.Orders, err = c.orders()
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	plan.Watch = load.Progress(os.Stderr)
 	fmt.Fprintf(os.Stderr, "connecting %d gateways\n", plan.Gateways)
 	result, err := load.Run(ctx, plan)
 	if errors.Is(err, load.ErrCannotConnect) {
-		return cli.Unavailable(err)
+		return cmdline.Unavailable(err)
 	} else if err != nil {
 		return err
 	}
@@ -154,7 +155,8 @@ func (c *benchMergeCmd) merge() (*load.Result, error) {
 		return load.Merge(c.Files, c.PhasesAt...)
 	}
 	if _, err := os.Stat(c.Save); err == nil {
-		return nil, cli.BadInput(fmt.Errorf("%s exists already: give --save a new file", c.Save))
+		return nil, cmdline.BadInput(
+			fmt.Errorf("%s exists already: give --save a new file", c.Save))
 	}
 	return load.MergeAndSave(c.Files, c.Save, c.PhasesAt...)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/sim/placesim"
 )
 
@@ -40,7 +41,7 @@ func (c *simCmd) Run(ctx context.Context) error {
 	if c.Source {
 		text, err := placesim.Source(c.Scenario)
 		fmt.Print(text)
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	options := placesim.Options{
 		Seed:   c.Seed,
@@ -55,7 +56,7 @@ func (c *simCmd) Run(ctx context.Context) error {
 	report, err := placesim.Run(ctx, c.Scenario, options)
 	switch {
 	case errors.Is(err, placesim.ErrScenario):
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	case err != nil:
 		return err
 	case c.JSON:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/checks/torture"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
@@ -33,10 +34,6 @@ type tortureCmd struct {
 	XDP  bool `name:"xdp" help:"Run members and relays with --xdp, on veth devices. It needs root."`
 
 	GCLifetime time.Duration `name:"gc-lifetime" placeholder:"DURATION" help:"Have the cluster collect garbage with this lifetime, in place of a client, and audit old snapshots too."`
-	// TakeTurns tells a stuck account from a teller that loses every conflict, and gains no speed.
-	// It is off because the second is an outage too. Turn it on to see past that known issue, in
-	// 2+2+1. See journal/bugs/starved-transfers.md.
-	TakeTurns bool `help:"While payments are checked, have each teller that has paid wait for the others."`
 	cli.JSONFlag
 }
 
@@ -76,14 +73,13 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 	}
 	topology, err := cluster.TopologyNamed(c.Zones)
 	if err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	if c.Members != 3 && c.Zones != "" && c.Members != topology.Members {
-		return cli.BadInput(errors.New("--zones decides the number of members: drop --members"))
+		return cmdline.BadInput(errors.New("--zones decides the number of members: drop --members"))
 	}
 	config.Topology = topology
 	config.Once = c.Once
-	config.TellersTakeTurns = c.TakeTurns
 	config.XDP = c.XDP
 	config.GCLifetime = c.GCLifetime
 	config.Longest = torture.DefaultLongest(c.Duration)
@@ -94,7 +90,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 		config.Seed = *c.Seed
 	}
 	if err := config.Check(); err != nil {
-		return cli.BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	if config.NeedsNetwork() {
 		err := network.Isolate()

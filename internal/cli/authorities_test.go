@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -149,9 +150,9 @@ func TestRevokingACertificateSparesAnotherIssuersWithTheSameNumber(t *testing.T)
 	clients.certify(s, trust.Gateway, "second") // It has the storage node's number.
 	s.shows("ready --certs certs/second "+node, "is ready")
 
-	s.fails(exitBadInput, "cert revoke --serial 2 --yes", "add --any-issuer")
+	s.fails(cmdline.ExitBadInput, "cert revoke --serial 2 --yes", "add --any-issuer")
 	s.shows("cert revoke certs/second --yes", "^Revoked the certificate 2 of gateway second")
-	s.until(exitUnavailable, "ready --certs certs/second "+node, "")
+	s.until(cmdline.ExitUnavailable, "ready --certs certs/second "+node, "")
 	s.shows("node list --certs certs/s", " up ")
 
 	s.shows("cert revoke --serial 2 --any-issuer --yes", "^Revoked")

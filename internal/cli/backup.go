@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -68,7 +69,7 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	// The file is written from what this program has decoded, so it must have understood it all.
 	if err := state.CheckFormat(version.MaxFormatLevel); err != nil {
-		return Refused(fmt.Errorf("the cluster %w", err))
+		return cmdline.Refused(fmt.Errorf("the cluster %w", err))
 	}
 	if err := writeAtomically(c.File, recovery.EncodeBackup(state)); err != nil {
 		return fmt.Errorf("cannot write %s (%w): choose another place", c.File, err)

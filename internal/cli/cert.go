@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -39,7 +40,7 @@ type certCACmd struct{ authorityFlag }
 
 func (c certCACmd) Run() error {
 	if _, err := trust.NewAuthority(c.CA); err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	fmt.Printf("Made a certificate authority in %s. Whoever has %s can issue a certificate for "+
 		"any role, so keep it off the cluster's machines.\n", c.CA, trust.CAKeyFile)
@@ -58,17 +59,17 @@ type certIssueCmd struct {
 func (c certIssueCmd) Run() error {
 	const maxDays = 3650
 	if c.Days < 1 || c.Days > maxDays {
-		return BadInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
+		return cmdline.BadInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
 	}
 	authority, err := trust.OpenAuthority(c.CA)
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	out := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name))
 	holder := trust.Caller{Role: c.Role, Name: c.Name}
 	lifetime := time.Duration(c.Days) * 24 * time.Hour
 	if err := authority.Issue(out, holder, c.Host, lifetime); err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	if expiry := authority.Expiry(); time.Until(expiry) < lifetime {
 		fmt.Printf("Made a certificate for %s, valid only until %s, when its authority expires. "+
@@ -88,7 +89,7 @@ type certShowCmd struct {
 func (c certShowCmd) Run() error {
 	id, err := trust.Load(c.Dir)
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	cert := id.Certificate()
 	hosts := slices.Clone(cert.DNSNames)

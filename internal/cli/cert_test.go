@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -17,9 +18,10 @@ import (
 func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 	t.Parallel()
 	s := shell{T: t, dir: t.TempDir(), env: []string{"MERIDIAN_BOOT_DIR=" + t.TempDir()}}
-	s.fails(exitBadInput, "cert issue --role admin --name ann", "make one with `meridian cert ca`")
+	s.fails(cmdline.ExitBadInput,
+		"cert issue --role admin --name ann", "make one with `meridian cert ca`")
 	s.shows("cert ca", "Made a certificate authority")
-	s.fails(exitBadInput, "cert ca", "already holds")
+	s.fails(cmdline.ExitBadInput, "cert ca", "already holds")
 	s.shows("cert issue --role admin --name ann", "--certs certs/ann")
 	s.shows("cert issue --role gateway --name gw", "")
 	s.shows("cert show certs/gw", "^gateway gw")
@@ -44,7 +46,7 @@ func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 		defer member.Process.Kill()
 	}
 	s.env = append(s.env, "MERIDIAN_ADDR="+strings.Join(addrs, ","))
-	s.fails(exitRefused, "init --certs certs/gw", "role admin")
+	s.fails(cmdline.ExitRefused, "init --certs certs/gw", "role admin")
 	s.shows("init --certs certs/ann", "^Founded cluster")
 	s.shows("init --certs certs/ann", "exists already")
 	s.shows("status --certs certs/ann", "certificate of members a, b and c expires")
@@ -55,10 +57,11 @@ func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 
 	s.shows("cert ca --ca other/ca", "")
 	s.shows("cert issue --ca other/ca --role admin --name eve", "")
-	s.fails(exitBadInput, "status", "uses mutual TLS: add --certs")
-	s.fails(exitBadInput, "status --certs other/eve", "another authority")
-	s.fails(exitRefused, "pause --certs certs/gw", "gateway gw may not do this: .* role admin")
-	s.fails(exitBadInput,
+	s.fails(cmdline.ExitBadInput, "status", "uses mutual TLS: add --certs")
+	s.fails(cmdline.ExitBadInput, "status --certs other/eve", "another authority")
+	s.fails(cmdline.ExitRefused,
+		"pause --certs certs/gw", "gateway gw may not do this: .* role admin")
+	s.fails(cmdline.ExitBadInput,
 		"serve --name a --data x --listen 127.0.0.1:0 --peers a=127.0.0.1:1 --certs certs/gw",
 		"--role member")
 }
@@ -90,7 +93,7 @@ func TestBadInputGetsOneLineWithItsRemedy(t *testing.T) {
 		"serve --name a --data d --listen 0.0.0.0:0 --peers a=127.0.0.1:1": "--insecure",
 		"relay --listen :0": "--insecure",
 	} {
-		s.fails(exitBadInput, line, want)
+		s.fails(cmdline.ExitBadInput, line, want)
 	}
 	if _, err := os.Stat(filepath.Join(s.dir, "d")); err == nil {
 		t.Error("a server that was refused made its data directory")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -77,7 +78,7 @@ func (c drainCmd) Run(ctx context.Context) error {
 		query.Add("node", fmt.Sprint(id))
 	}
 	if err := c.api.Get(ctx, "/api/drain?"+query.Encode(), &plan.Drain); err != nil {
-		if c.DryRun && c.JSON && ExitCode(err) == exitRefused {
+		if c.DryRun && c.JSON && ExitCode(err) == cmdline.ExitRefused {
 			PrintJSON(map[string]any{"nodes": ids, "fits": false, "why": err.Error()})
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/cmdline"
 )
 
 type gcCmd struct {
@@ -43,7 +44,7 @@ type gcSetCmd struct {
 
 func (c gcSetCmd) Run(ctx context.Context) error {
 	if c.Lifetime == nil && c.MaxHold == nil {
-		return BadInput(errors.New("give --lifetime or --max-hold"))
+		return cmdline.BadInput(errors.New("give --lifetime or --max-hold"))
 	}
 	if c.Lifetime != nil {
 		if err := c.confirmLifetime(ctx, *c.Lifetime); err != nil {
@@ -57,7 +58,8 @@ func (c gcSetCmd) Run(ctx context.Context) error {
 // confirmLifetime asks before a change that deletes versions which would otherwise be kept.
 func (c gcSetCmd) confirmLifetime(ctx context.Context, lifetime time.Duration) error {
 	if lifetime <= 0 {
-		return BadInput(errors.New("--lifetime must be positive: to stop, run `meridian gc off`"))
+		return cmdline.BadInput(
+			errors.New("--lifetime must be positive: to stop, run `meridian gc off`"))
 	}
 	var present admin.GC
 	if err := c.api.Get(ctx, "/api/gc", &present); err != nil {
@@ -103,7 +105,8 @@ func (c gcReleaseCmd) Run(ctx context.Context) error {
 	}
 	isNamed := func(hold admin.GCHold) bool { return hold.IsService && hold.Holder == c.Name }
 	if !slices.ContainsFunc(present.Holds, isNamed) {
-		return BadInput(fmt.Errorf("no service has a hold named %q: see `meridian gc`", c.Name))
+		return cmdline.BadInput(
+			fmt.Errorf("no service has a hold named %q: see `meridian gc`", c.Name))
 	}
 	return act(ctx, c.operatorFlags, "/api/gc/release", admin.GCRelease{Service: c.Name}, printGC)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -41,7 +42,7 @@ func TestAmbiguousListsAndLabelsAreRefused(t *testing.T) {
 		"status --addr 127.0.0.1:1;127.0.0.1:2":        "is not an address",
 		"serve --peers a=a:1 --peers b=b:1 --name a":   "takes one value",
 	} {
-		s.fails(exitBadInput, line, cause)
+		s.fails(cmdline.ExitBadInput, line, cause)
 	}
 }
 
@@ -76,8 +77,8 @@ func TestOneRackIsOneRackHoweverItIsSpelt(t *testing.T) {
 	}
 	s.shows("node list --rack Z1/R1", `(?s)rack=r1.*rack=r1.*rack=r1`)
 	s.shows("rule set default --replicas 3 --require ZONE=z1,zone=Z1 --leader rack=R1", "ZONE=z1")
-	s.fails(exitRefused, "rule set default --replicas 3 --spread Rack", "needs 3 racks")
-	s.fails(exitBadInput, "settings set split_bytes=1,5GB", "a comma is ambiguous")
+	s.fails(cmdline.ExitRefused, "rule set default --replicas 3 --spread Rack", "needs 3 racks")
+	s.fails(cmdline.ExitBadInput, "settings set split_bytes=1,5GB", "a comma is ambiguous")
 }
 
 func TestAMisspeltLabelIsNotTakenForAnotherRack(t *testing.T) {

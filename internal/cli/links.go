@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 )
 
@@ -44,11 +45,11 @@ func (c memberPreferCmd) Run(ctx context.Context) error {
 	request := admin.Preference{Member: c.Member, Zones: strings.Join(c.Zones, ",")}
 	namesBoth := request.Member != "" && request.Zones != ""
 	if namesBoth || c.None != (request == admin.Preference{}) {
-		return BadInput(errors.New("give either a member's name, or --zones, or --none"))
+		return cmdline.BadInput(errors.New("give either a member's name, or --zones, or --none"))
 	}
 	order, err := zone.ParseOrder(request.Zones)
 	if err != nil {
-		return BadInput(fmt.Errorf("--zones: %w", err))
+		return cmdline.BadInput(fmt.Errorf("--zones: %w", err))
 	}
 	return act(ctx, c.operatorFlags, "/api/prefer", request, func(p admin.Preference) {
 		switch {

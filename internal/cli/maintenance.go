@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 )
 
 type maintenanceCmd struct {
@@ -33,7 +34,7 @@ type maintenanceStartCmd struct {
 
 func (c maintenanceStartCmd) Run(ctx context.Context) error {
 	if c.For <= 0 {
-		return BadInput(fmt.Errorf("--for is %v: give a time such as 30m", c.For))
+		return cmdline.BadInput(fmt.Errorf("--for is %v: give a time such as 30m", c.For))
 	}
 	ids, err := c.resolve(ctx, c.api)
 	if err != nil {

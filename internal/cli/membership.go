@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -51,7 +52,7 @@ func (c memberRemoveCmd) Run(ctx context.Context) error {
 		return m.Name == c.Name
 	}))
 	if left == 0 {
-		return Refused(fmt.Errorf("%s is the only voter: add another member first", c.Name))
+		return cmdline.Refused(fmt.Errorf("%s is the only voter: add another member first", c.Name))
 	}
 	if err := c.confirm(ctx, "Remove member %s? That leaves %s, of which %d may fail.",
 		c.Name, words.Count(left, "voter"), (left-1)/2); err != nil {
@@ -85,8 +86,9 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if member.Name == c.Old {
-		return BadInput(errors.New("give the new member a name of its own; to reuse the old name " +
-			"and address, no command is needed: just start it with an empty directory"))
+		return cmdline.BadInput(errors.New("give the new member a name of its own; to reuse " +
+			"the old name and address, no command is needed: " +
+			"just start it with an empty directory"))
 	}
 	var group health.Status
 	err = c.api.Get(ctx, "/api/group", &group)
@@ -100,7 +102,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	for _, other := range group.Members {
 		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
 		if repeats && other.Name != c.Old {
-			return Refused(fmt.Errorf(
+			return cmdline.Refused(fmt.Errorf(
 				"%s repeats a name or address in %s: give each member its own",
 				c.New, group.Peers()))
 		}
@@ -156,10 +158,10 @@ func halfDone(cause error, state string) error {
 func parseMember(text string) (leadership.Member, error) {
 	members, err := leadership.ParseMembers(text)
 	if err := cmp.Or(err, CheckReachable(members)); err != nil {
-		return leadership.Member{}, BadInput(err)
+		return leadership.Member{}, cmdline.BadInput(err)
 	}
 	if len(members) > 1 {
-		return leadership.Member{}, BadInput(
+		return leadership.Member{}, cmdline.BadInput(
 			errors.New("members change one at a time: give one NAME=HOST:PORT"))
 	}
 	return members[0], nil
@@ -175,7 +177,7 @@ func groupWith(ctx context.Context, f operatorFlags, name string) (group health.
 }
 
 func errNotAMember(name string, group health.Status) error {
-	return BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
+	return cmdline.BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
 }
 
 type addedMember struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -57,7 +58,7 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 		addrs := []string{leader.Listener.Addr().String()}
 		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
 		err := command.Run(t.Context())
-		saysUnchanged := ExitCode(err) == exitRefused
+		saysUnchanged := ExitCode(err) == cmdline.ExitRefused
 		if isRemoved.Load() != wantsRemoval || saysUnchanged == wantsRemoval {
 			t.Errorf("for %s, c is removed: %v, and the exit code is %d (%v)",
 				successor, isRemoved.Load(), ExitCode(err), err)

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -25,10 +26,10 @@ func (c nodeChoice) resolve(
 	hasIDs := len(c.Nodes) > 0
 	switch {
 	case c.Rack != "" && c.Zone != "":
-		return nil, BadInput(errors.New(
+		return nil, cmdline.BadInput(errors.New(
 			"--zone is a whole zone: for one of its racks, give only --rack ZONE/RACK"))
 	case hasIDs == (c.Rack+c.Zone != ""):
-		return nil, BadInput(errors.New(
+		return nil, cmdline.BadInput(errors.New(
 			"give either node IDs or --rack or --zone: see `meridian node list`"))
 	case hasIDs:
 		return c.Nodes, nil
@@ -50,7 +51,7 @@ func nodesOfRack(nodes []admin.Node, rack string) (ids []rangemap.NodeID, _ erro
 		}
 	}
 	if len(ids) == 0 {
-		return nil, BadInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, "+
+		return nil, cmdline.BadInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, "+
 			"and write ZONE/RACK if they have a zone", rack))
 	}
 	return ids, nil
@@ -72,9 +73,10 @@ func nodesOfZone(nodes []admin.Node, zone string) (ids []rangemap.NodeID, _ erro
 	case len(ids) > 0:
 		return ids, nil
 	case len(others) == 0:
-		return nil, BadInput(errors.New("no node has a zone: give each one in its --labels"))
+		return nil, cmdline.BadInput(
+			errors.New("no node has a zone: give each one in its --labels"))
 	}
 	slices.Sort(others)
-	return nil, BadInput(fmt.Errorf("no node is in zone %q: they are in %s",
+	return nil, cmdline.BadInput(fmt.Errorf("no node is in zone %q: they are in %s",
 		zone, words.List("zone", slices.Compact(others))))
 }

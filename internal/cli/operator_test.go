@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -31,7 +32,7 @@ func startSix(t *testing.T) (*cluster.Cluster, shell) {
 func TestLookingAndMovingByHand(t *testing.T) {
 	c, s := startSix(t)
 	s.shows("pause", "Paused")
-	s.until(exitWarnings, "status --strict", "planning is paused.*\n.*meridian resume")
+	s.until(cmdline.ExitWarnings, "status --strict", "planning is paused.*\n.*meridian resume")
 	s.shows("explain", "planning is paused")
 	s.shows("moves", "^Moving: nothing")
 	s.shows("node list --rack r2", `^2 .*rack=r2 +up .*\n5 .*\n\z`)
@@ -43,7 +44,8 @@ func TestLookingAndMovingByHand(t *testing.T) {
 	r := asJSON[admin.ExplainedRange](s, "range show --key k00000003/m")
 	s.shows(fmt.Sprint("explain range ", r.ID),
 		`under rule "default"(.|\n)*leads(.|\n)*nothing needs to move`)
-	s.fails(exitBadInput, fmt.Sprintf("range split %d --key a", r.ID), "cannot be split at a")
+	s.fails(cmdline.ExitBadInput,
+		fmt.Sprintf("range split %d --key a", r.ID), "cannot be split at a")
 
 	follower := r.Replicas[slices.IndexFunc(r.Replicas, func(replica rangemap.Replica) bool {
 		return replica.Node != r.Leader
@@ -54,7 +56,7 @@ func TestLookingAndMovingByHand(t *testing.T) {
 	leadersRackMate := (r.Leader+2)%6 + 1
 	s.shows(fmt.Sprintf("range transfer %d --to %d", r.ID, follower),
 		fmt.Sprintf(`B +%d +\d,\d,\d `, follower))
-	s.until(exitRefused,
+	s.until(cmdline.ExitRefused,
 		fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, leadersRackMate),
 		"cannot move to node")
 	s.shows(fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, rackMate),
@@ -89,11 +91,12 @@ func TestLookingAndMovingByHand(t *testing.T) {
 
 func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 	c, s := startSix(t)
-	s.until(exitRefused, "rule set default --replicas 4 --spread rack", "needs 4 racks")
-	s.fails(exitBadInput, "rule set wide --replicas 3 --start b --end a",
+	s.until(cmdline.ExitRefused, "rule set default --replicas 4 --spread rack", "needs 4 racks")
+	s.fails(cmdline.ExitBadInput, "rule set wide --replicas 3 --start b --end a",
 		"the start must be before the end")
-	s.fails(exitBadInput, "settings set repair_wait=2m source.bytes_per_s=-1", "give a size")
-	s.fails(exitBadInput, "settings set repair_wiat=2m", "no setting")
+	s.fails(cmdline.ExitBadInput,
+		"settings set repair_wait=2m source.bytes_per_s=-1", "give a size")
+	s.fails(cmdline.ExitBadInput, "settings set repair_wiat=2m", "no setting")
 	s.shows("settings", "repair_wait +5m0s")
 
 	s.shows("rule set wide --replicas 5 --start k00000004/a --end k00000004/b --leader rack=r2",
@@ -105,10 +108,10 @@ func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 	next := cluster.Except(c.Members, labtest.Leader(t, c))[0]
 	s.shows("member handover "+next.Name, "Member "+next.Name+" leads")
 	s.shows("member list", "^"+next.Name+" .* leader")
-	s.until(exitRefused, "member handover nobody", "nobody is not a follower")
+	s.until(cmdline.ExitRefused, "member handover nobody", "nobody is not a follower")
 	s.shows("settings", "repair_wait +2m0s")
 
-	s.typing("n\n").until(exitRefused, "rule remove wide",
+	s.typing("n\n").until(cmdline.ExitRefused, "rule remove wide",
 		"from 5 replicas to 3(.|\n)*nothing was changed")
 	s.shows("rule list", "^wide")
 	s.typing("y\n").shows("rule remove wide", `^default.*\n(Some|\z)`)
@@ -119,17 +122,17 @@ func TestMaintenanceDrainAndRemoval(t *testing.T) {
 	c, s := startSix(t)
 	s.shows("maintenance start --rack r2 --for 10m", "nodes 2 and 5 has begun")
 	s.shows("node list --rack r2", `^2 .* maintenance +\d+ +0 .*\n5 .* maintenance +\d+ +0 `)
-	s.until(exitRefused, "maintenance start --rack r3", "would be left with 1 healthy")
+	s.until(cmdline.ExitRefused, "maintenance start --rack r3", "would be left with 1 healthy")
 	s.shows("maintenance end --rack r2", "has ended")
 
-	s.until(exitRefused, "node remove 6 --yes", "drain it")
-	s.until(exitRefused, "drain 1 2 3 4 --dry-run --json", `"fits": false`)
+	s.until(cmdline.ExitRefused, "node remove 6 --yes", "drain it")
+	s.until(cmdline.ExitRefused, "drain 1 2 3 4 --dry-run --json", `"fits": false`)
 	s.shows("drain --rack r1 --dry-run", "fewer zones, racks or hosts")
 	plan := asJSON[drainPlan](s, "drain 4 --dry-run")
 	if !plan.Fits || plan.Replicas == 0 || plan.Bytes == 0 {
 		t.Errorf("the dry run says %+v", plan)
 	}
-	s.until(exitRefused, "drain 4", "add --yes")
+	s.until(cmdline.ExitRefused, "drain 4", "add --yes")
 	s.shows("pause", "")
 	s.shows("drain 4 --yes --no-wait", "Draining node 4")
 	s.shows("node show 4", "draining(.|\n)*planning is paused")
@@ -169,13 +172,16 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 	s.shows("range list --state no-majority", `^4 `)
 
 	c.Members[1].Kill()
-	s.until(exitUnavailable, "status",
-		"^UNAVAILABLE(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
-	s.until(exitUnavailable, "status --json", `"leader": "",`)
-	s.fails(exitUnavailable, "pause", "no member leads")
+	// To c, a frozen member looks like one that is cut off, has been recovered alone, and serves.
+	s.until(cmdline.ExitUnavailable, "status",
+		"^UNKNOWN(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
+	s.until(cmdline.ExitUnavailable, "status --json", `"leader": "",`)
+	s.fails(cmdline.ExitUnavailable, "pause", "no member leads")
 	c.Members[0].Kill()
+	s.until(cmdline.ExitUnavailable, "status",
+		"^UNAVAILABLE(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
 	c.Members[2].Kill()
-	s.fails(exitUnavailable, "status", "nothing listens on .*check --addr")
+	s.fails(cmdline.ExitUnavailable, "status", "nothing listens on .*check --addr")
 }
 
 // This checks only that the drain finishes. A transcript in package planner checks how long it
@@ -195,7 +201,7 @@ func TestRemovingADeadNodeFreesRangesThatWaitForItToVerifyTheirDisks(t *testing.
 		n.Kill()
 	}
 	s.shows("status", "nothing heard from nodes 1, 2, 3, 4")
-	s.until(exitRefused, "node remove 1 --yes", "bring back another of its nodes")
+	s.until(cmdline.ExitRefused, "node remove 1 --yes", "bring back another of its nodes")
 	for _, n := range c.Stores[1:] {
 		labtest.Must(t, errors.Join(n.Reboot(), n.Start()))
 	}

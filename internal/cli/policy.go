@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
@@ -123,7 +124,7 @@ func (c ruleSetCmd) rule() (rule admin.Rule, err error) {
 func (c ruleSetCmd) Run(ctx context.Context) error {
 	rule, err := c.rule()
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	err = c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
 		return rules.With(rule.Planned())
@@ -219,13 +220,13 @@ func (c settingsSetCmd) Run(ctx context.Context) error {
 	for _, pair := range c.Pairs {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok {
-			return BadInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m",
-				pair))
+			return cmdline.BadInput(fmt.Errorf(
+				"%q has no value: write NAME=VALUE, such as repair_wait=10m", pair))
 		}
 		name = strings.TrimSpace(name)
 		value = strings.TrimSpace(value)
 		if earlier, isRepeated := values[name]; isRepeated && earlier != value {
-			return BadInput(
+			return cmdline.BadInput(
 				fmt.Errorf("%s is given as both %q and %q: keep one", name, earlier, value))
 		}
 		values[name] = value

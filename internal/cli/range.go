@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -122,7 +123,7 @@ func (c rangeChoice) resolve(
 	if c.ID != 0 && c.Key == nil {
 		return c.ID, nil
 	} else if c.ID != 0 || c.Key == nil {
-		return 0, BadInput(
+		return 0, cmdline.BadInput(
 			errors.New("give either a range's ID or --key: see `meridian range list`"))
 	}
 	var ranges []admin.Range
@@ -131,8 +132,8 @@ func (c rangeChoice) resolve(
 		return 0, err
 	}
 	if len(ranges) == 0 {
-		return 0, Unavailable(fmt.Errorf("no range is known for the key %q: see `meridian status`",
-			c.Key))
+		return 0, cmdline.Unavailable(fmt.Errorf(
+			"no range is known for the key %q: see `meridian status`", c.Key))
 	}
 	return ranges[0].ID, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -122,7 +123,8 @@ func (c rangeSplitCmd) Run(ctx context.Context) error {
 	if c.Key != nil {
 		m.Key = *c.Key
 		if len(m.Key) == 0 {
-			return BadInput(fmt.Errorf("--key is empty: give the first key of the new range"))
+			return cmdline.BadInput(
+				fmt.Errorf("--key is empty: give the first key of the new range"))
 		}
 	}
 	if c.ID == 0 {

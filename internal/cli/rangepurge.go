@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/cmdline"
 )
 
 type rangePurgeCmd struct {
@@ -41,7 +42,8 @@ func (c rangePurgeCmd) Run(ctx context.Context) error {
 	case !c.All && c.ID == 0 && c.Key != nil:
 		what = fmt.Sprintf("the route to the key %q", c.Key)
 	default:
-		return BadInput(errors.New("give a range's ID, --key or --all: see `meridian range list`"))
+		return cmdline.BadInput(
+			errors.New("give a range's ID, --key or --all: see `meridian range list`"))
 	}
 	if err := c.confirm(ctx, "Forget %s?", what); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/rebuild"
@@ -77,11 +78,11 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 		printRecoveryPlan(plan)
 	}
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) && !c.AcceptTotalLoss {
-		return Refused(errors.New("nothing was changed, since some keys may have no current " +
-			"replica: bring back one of their nodes, or add --accept-total-loss"))
+		return cmdline.Refused(errors.New("nothing was changed, since some keys may have no " +
+			"current replica: bring back one of their nodes, or add --accept-total-loss"))
 	}
 	if len(plan.MustBeOff) > 0 {
-		return Refused(errors.New("nothing was changed, since " +
+		return cmdline.Refused(errors.New("nothing was changed, since " +
 			rebuild.AskToSwitchOff(plan.MustBeOff, c.SwitchedOff)))
 	}
 	err := c.confirm(ctx, "Give up %s for good, and rebuild %s?",
@@ -152,7 +153,7 @@ func (c rangeRecoverCmd) rebuild(
 		case time.Since(progressedAt) > recoverTimeout:
 			return result, errors.New("some keys still have no route: see `meridian status`")
 		}
-		if err != nil && ExitCode(err) == exitRefused && err.Error() != lastRefusal {
+		if err != nil && ExitCode(err) == cmdline.ExitRefused && err.Error() != lastRefusal {
 			lastRefusal = err.Error()
 			fmt.Fprintf(os.Stderr, "Held up: %s.\n", lastRefusal)
 		}
@@ -180,8 +181,8 @@ func checkWithinPlan(plan, answer admin.RangeRecovery) error {
 	if span == nil {
 		return nil
 	}
-	return Refused(fmt.Errorf("the keys %s would lose more than the plan said: bring back one of "+
-		"their nodes, or check a new plan", keytext.Span(span.Start, span.End)))
+	return cmdline.Refused(fmt.Errorf("the keys %s would lose more than the plan said: "+
+		"bring back one of their nodes, or check a new plan", keytext.Span(span.Start, span.End)))
 }
 
 func partsOf(answer admin.RangeRecovery) (parts []rebuild.Part) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/rawkeys"
 )
 
@@ -30,8 +31,8 @@ need as much space again, until the raw keys are dropped. That needs a finalized
 }
 
 type rawFlags struct {
-	AddrFlag
-	CertsFlag
+	cmdline.AddrFlag
+	cmdline.CertsFlag
 	JSONFlag
 }
 
@@ -44,14 +45,14 @@ func (f rawFlags) run(
 	if f.Certs != "" {
 		certs, err = client.LoadCertificates(f.Certs)
 		if err != nil {
-			return BadInput(err)
+			return cmdline.BadInput(err)
 		}
 	}
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	cluster, err := rawkeys.Open(connecting, f.Addr, certs)
 	if err != nil {
-		return Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
+		return cmdline.Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
 	}
 	defer cluster.Close()
 	logged := time.Now()
@@ -62,7 +63,7 @@ func (f rawFlags) run(
 		}
 	})
 	if _, isRefused := errors.AsType[rawkeys.Refusal](err); isRefused {
-		return Refused(err)
+		return cmdline.Refused(err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: run the command again to go on", err)
@@ -93,7 +94,8 @@ type rawConvertCmd struct {
 func (c rawConvertCmd) Run(ctx context.Context) error {
 	prefix, err := keytext.Unescape(c.Prefix)
 	if err != nil {
-		return BadInput(fmt.Errorf(`--prefix %s has a bad escape: write \xNN or \\`, c.Prefix))
+		return cmdline.BadInput(
+			fmt.Errorf(`--prefix %s has a bad escape: write \xNN or \\`, c.Prefix))
 	}
 	how := rawkeys.Conversion{
 		Prefix: prefix, LeaveOversized: c.LeaveOversized, StartOver: c.StartOver,

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -24,7 +25,7 @@ const (
 type readyCmd struct {
 	Process string        `arg:"" placeholder:"HOST:PORT" help:"A member, relay or storage node."`
 	Wait    time.Duration `placeholder:"TIME" help:"Keep asking for this long, such as 2m."`
-	CertsFlag
+	cmdline.CertsFlag
 }
 
 func (readyCmd) Help() string {
@@ -42,9 +43,9 @@ Kubernetes. The process's own certificate will do.
 }
 
 func (c readyCmd) Run(ctx context.Context, m *machine.Machine) error {
-	err := CheckAddr("the argument", c.Process)
+	err := cmdline.CheckAddr("the argument", c.Process)
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	id, err := c.Identity()
 	if err != nil {
@@ -61,7 +62,7 @@ func (c readyCmd) Run(ctx context.Context, m *machine.Machine) error {
 			return nil
 		}
 		if time.Now().After(deadline) || !machine.Sleep(ctx, readyRetryInterval) {
-			return Unavailable(fmt.Errorf("%s is not ready: %w", c.Process, err))
+			return cmdline.Unavailable(fmt.Errorf("%s is not ready: %w", c.Process, err))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/meridian/client/dial"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -25,7 +26,7 @@ type restoreCmd struct {
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
 	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
 	generationFlags
-	CertsFlag
+	cmdline.CertsFlag
 	JSONFlag
 }
 
@@ -45,14 +46,14 @@ Do not run 'meridian init'.
 func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	backup, peers, err := c.check(m)
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	id, err := c.Identity()
 	if err != nil {
 		return err
 	}
 	if self := id.Self(); !self.Is(trust.Admin, trust.Member) {
-		return BadInput(fmt.Errorf(
+		return cmdline.BadInput(fmt.Errorf(
 			"%s may not ask the storage nodes: use a certificate with the role admin or member",
 			self))
 	}
@@ -71,7 +72,7 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 			err = answers.CheckClocks(plan)
 		}
 		if err != nil {
-			return plan, Refused(err)
+			return plan, cmdline.Refused(err)
 		}
 		return plan, ctx.Err()
 	}

@@ -10,6 +10,7 @@ import (
 
 	clientrevoked "github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/revocation"
@@ -80,18 +81,19 @@ func (c *certRevokeCmd) request() (request admin.Revoke, what string, err error)
 func (c *certRevokeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	request, what, err := c.request()
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	revoked, err := request.Revocation()
 	if err != nil {
-		return BadInput(err)
+		return cmdline.BadInput(err)
 	}
 	own, err := c.Identity()
 	if err != nil {
 		return err
 	}
 	if own != nil && revoked.Covers(own.Certificate()) {
-		return Refused(errors.New("that would lock you out: use another admin's certificate"))
+		return cmdline.Refused(
+			errors.New("that would lock you out: use another admin's certificate"))
 	}
 	if err := c.confirm(ctx, "Revoke %s? This cannot be undone.", what); err != nil {
 		return err

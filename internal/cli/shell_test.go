@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -56,7 +57,7 @@ func (s shell) try(line string, code int, pattern string) (stdout string, err er
 		return "", fmt.Errorf("meridian %s: exit %d, and\n%s\nwant exit %d, and %s",
 			line, got, all, code, pattern)
 	}
-	if code == exitBadInput && strings.Count(errs.String(), "\n") != 1 {
+	if code == cmdline.ExitBadInput && strings.Count(errs.String(), "\n") != 1 {
 		return "", fmt.Errorf("meridian %s: bad input gets one line, not\n%s", line, errs.String())
 	}
 	return out.String(), nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -68,10 +69,11 @@ func (s sites) awaitShares(want string) {
 func TestTwoNearZonesAndAFarOne(t *testing.T) {
 	s := startSites(t, cluster.TwoNearOneFar, 5, 8)
 	const rule = "rule set default --zones east=2,west=2,far=1 "
-	s.until(exitRefused, "rule set default --zones east=2,wset=2,far=1",
+	s.until(cmdline.ExitRefused, "rule set default --zones east=2,wset=2,far=1",
 		"zone wset, which no storage node has: their labels have east, far, west")
-	s.until(exitRefused, "rule set default --zones east=2,far=3", "3 nodes .* in the zone far")
-	s.until(exitBadInput, rule+"--leader-zones north", "gives it no replica")
+	s.until(cmdline.ExitRefused,
+		"rule set default --zones east=2,far=3", "3 nodes .* in the zone far")
+	s.until(cmdline.ExitBadInput, rule+"--leader-zones north", "gives it no replica")
 	s.shows("rule set default --zones East=2,WEST=2, --zones far=1 --leader-zones EAST,west",
 		`5 .*east=2,far=1,west=2 +east, else west`)
 	s.awaitShares("east=2* far=1 west=2")
@@ -94,10 +96,10 @@ func TestTwoNearZonesAndAFarOne(t *testing.T) {
 func TestThreeEqualZones(t *testing.T) {
 	s := startSites(t, cluster.ThreeZones, 3, 6)
 	s.shows("status --strict", "can still lose: .*any 1 zone")
-	s.until(exitBadInput, "maintenance start --zone eats", "zones east, north and west")
+	s.until(cmdline.ExitBadInput, "maintenance start --zone eats", "zones east, north and west")
 	s.shows("maintenance start --zone East", "has begun")
 	s.awaitShares("east=1 north=1+ west=1+")
-	s.until(exitRefused, "maintenance start --zone west", "would be left with 1 healthy")
+	s.until(cmdline.ExitRefused, "maintenance start --zone west", "would be left with 1 healthy")
 
 	s.killEast()
 	s.shows("maintenance end --zone east", "has ended")
@@ -107,7 +109,7 @@ func TestThreeEqualZones(t *testing.T) {
 	s.shows("explain", `the zone of node \d+ is silent`)
 	s.awaitShares("east=1 north=1+ west=1+")
 
-	s.until(exitBadInput, "settings set zone_wait=0", "or forever")
+	s.until(cmdline.ExitBadInput, "settings set zone_wait=0", "or forever")
 	s.shows("settings set zone_wait=1s", "zone_wait +1s +forever")
 	s.shows("status", `^east +a +2 \(2 silent\) +0 `)
 	s.startEast()

@@ -60,12 +60,12 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case o.Verdict == health.Unavailable:
-		return Unavailable(errors.New("no member leads"))
+		return cmdline.Unavailable(errors.New("no member leads"))
 	case o.Leader == "":
-		return Unavailable(errors.New("no leader answers"))
+		return cmdline.Unavailable(errors.New("no leader answers"))
 	case c.Strict && len(o.Warnings) > 0:
 		return cmdline.WithExitCode(errors.New(words.Count(len(o.Warnings), "warning")),
-			exitWarnings)
+			cmdline.ExitWarnings)
 	}
 	return nil
 }

@@ -6,15 +6,16 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 type timestampCmd struct {
 	Explain *uint64       `arg:"" optional:"" name:"timestamp" help:"Explain this timestamp instead of asking for one."`
 	Timeout time.Duration `default:"5s" help:"How long to wait for a leader."`
-	AddrFlag
-	CertsFlag
-	LoneMemberFlag
+	cmdline.AddrFlag
+	cmdline.CertsFlag
+	cmdline.LoneMemberFlag
 	JSONFlag
 }
 
@@ -66,13 +67,13 @@ func (c *timestampCmd) ask(ctx context.Context) (client.Timestamp, error) {
 	}
 	gateway, err := client.Dial(ctx, c.Addr, options...)
 	if err != nil {
-		return 0, Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
+		return 0, cmdline.Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
 	}
 	defer gateway.Close()
 	ts, err := gateway.Timestamp(ctx)
 	if err != nil {
-		return 0, Unavailable(fmt.Errorf("no timestamp within %v (%w): see `meridian status`",
-			c.Timeout, err))
+		return 0, cmdline.Unavailable(fmt.Errorf(
+			"no timestamp within %v (%w): see `meridian status`", c.Timeout, err))
 	}
 	return ts, nil
 }

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 // Whatever the client's go.mod requires, every gateway's own go.mod inherits. The file names the
@@ -66,7 +69,25 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 	goInClient(t, "list", "-deps", "-test", "./...")
 }
 
-// Another module ignores our replace lines, and could not find the version v0.0.0 that they serve.
+// `go install PACKAGE@VERSION` ignores go.work, and refuses a go.mod that replaces or excludes a
+// module. An older version here would silently build the programs with an older client.
+func TestTheProgramsRequireTheModulesOfTheirOwnRelease(t *testing.T) {
+	goMod, err := os.ReadFile("../../go.mod")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if line := regexp.MustCompile(`(?m)^(replace|exclude).*`).Find(goMod); line != nil {
+		t.Errorf("go install refuses this line of go.mod: %s", line)
+	}
+	for _, dir := range []string{"client", "stockclient"} {
+		want := module + dir + " v" + version.Release
+		if !strings.Contains(string(goMod), want+"\n") {
+			t.Errorf("go.mod and go.work must name %s", want)
+		}
+	}
+}
+
+// A gateway can then take either of them at any commit, whether or not that has a tag.
 func TestPublicModulesRequireNoOtherOfOurs(t *testing.T) {
 	for _, dir := range []string{"client", "stockclient"} {
 		goMod, err := os.ReadFile("../../" + dir + "/go.mod")
@@ -84,6 +105,7 @@ func goInClient(t *testing.T, args ...string) []byte {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	cmd.Dir = "../../client"
+	cmd.Env = append(cmd.Environ(), "GOWORK=off")
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
 	output, err := cmd.Output()

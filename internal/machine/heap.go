@@ -20,9 +20,9 @@ const minGarbageBytes = 160 << 20
 var ballast [minGarbageBytes >> 20]*[1 << 20]byte
 
 // PaceCollector lets this process gather, between two collections, as much garbage as a collection
-// has to scan, and at least minGarbageBytes. Go's default is as much garbage as the whole live
-// heap. That would double the memory of the range map for no gain: it has no pointers, so
-// collections need not scan it.
+// has to scan, and at least minGarbageBytes and a third of the live heap. Go's default is as much
+// garbage as the whole live heap. That would double the memory of the range map, which has no
+// pointers, so that collections need not scan it.
 func PaceCollector() {
 	debug.SetGCPercent(-1)
 	for i := range ballast {
@@ -44,6 +44,7 @@ func paceNextCollection() {
 	scanned := samples[1].Value.Uint64()
 	stacks := samples[2].Value.Uint64()
 	// The runtime takes the percentage of the live heap and the stacks.
-	debug.SetGCPercent(max(int(100*max(scanned, minGarbageBytes)/(live+stacks)), 1))
+	garbage := max(scanned, minGarbageBytes, (live-min(live, minGarbageBytes))/3)
+	debug.SetGCPercent(max(int(100*garbage/(live+stacks)), 1))
 	runtime.AddCleanup(new([64]byte), func(struct{}) { paceNextCollection() }, struct{}{})
 }

@@ -481,7 +481,7 @@ func FuzzProbe(f *testing.F) {
 }
 
 func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
-	for test, m := range map[string]mutant.Mutant{
+	mutant.EachCaught(t, "internal/notary", map[string]mutant.Mutant{
 		"TestAPromisePasses": {
 			File: "book.go", Old: "Held: p.synced}", New: "Held: p.held}",
 			Says: "before any notary had synced it",
@@ -543,13 +543,7 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			File: "round.go", Old: "r.asked.rounds[a.Number]", New: "a.Number, true",
 			Says: "a probe that it never made",
 		},
-	} {
-		t.Run(test, func(t *testing.T) {
-			t.Parallel()
-			m.File = "internal/notary/" + m.File
-			m.CaughtBy(t, "./internal/notary", "^"+test)
-		})
-	}
+	})
 }
 
 func TestAfterAPowerCutAStartNeedsFourOfSix(t *testing.T) {

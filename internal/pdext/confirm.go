@@ -37,10 +37,7 @@ func PackDigest(
 	for _, sum := range d.Sums {
 		sums = binary.LittleEndian.AppendUint64(sums, sum)
 	}
-	var down, learners []uint64
-	for _, id := range slices.Sorted(maps.Keys(d.DownSeconds)) {
-		down = append(down, uint64(id), uint64(d.DownSeconds[id]))
-	}
+	var learners []uint64
 	for _, learner := range d.Learners {
 		learners = append(learners, uint64(learner.Range), uint64(learner.Node))
 	}
@@ -49,7 +46,7 @@ func PackDigest(
 		message.XXX_unrecognized,
 		field(confirmingField, uint64(node)),
 		protowire.AppendBytes(protowire.AppendTag(nil, sumsField, protowire.BytesType), sums),
-		field(downSecondsField, down...),
+		encodeDownSeconds(d.DownSeconds),
 		field(learnersField, learners...),
 	)
 	return message
@@ -62,17 +59,14 @@ func DigestOf(message *pdpb.RegionHeartbeatRequest) (rangemap.NodeID, *rangemap.
 		return 0, nil, nil
 	}
 	sums, _ := find(message.XXX_unrecognized, sumsField)
-	down, downOK := pairs(message.XXX_unrecognized, downSecondsField)
+	down, downOK := decodeDownSeconds(message.XXX_unrecognized)
 	learners, learnersOK := pairs(message.XXX_unrecognized, learnersField)
 	if len(sums) != 8*rangemap.Buckets || !downOK || !learnersOK {
 		return 0, nil, fmt.Errorf("%w: a digest is cut short, or too long", rangemap.ErrMalformed)
 	}
-	d := &rangemap.Digest{DownSeconds: map[rangemap.NodeID]uint32{}}
+	d := &rangemap.Digest{DownSeconds: down}
 	for i := range d.Sums {
 		d.Sums[i] = binary.LittleEndian.Uint64(sums[8*i:])
-	}
-	for pair := range slices.Chunk(down, 2) {
-		d.DownSeconds[rangemap.NodeID(pair[0])] = uint32(min(pair[1], math.MaxUint32))
 	}
 	for pair := range slices.Chunk(learners, 2) {
 		learner := rangemap.Learner{
@@ -82,6 +76,26 @@ func DigestOf(message *pdpb.RegionHeartbeatRequest) (rangemap.NodeID, *rangemap.
 		d.Learners = append(d.Learners, learner)
 	}
 	return rangemap.NodeID(node), d, nil
+}
+
+func encodeDownSeconds(seconds map[rangemap.NodeID]uint32) []byte {
+	var down []uint64
+	for _, id := range slices.Sorted(maps.Keys(seconds)) {
+		down = append(down, uint64(id), uint64(seconds[id]))
+	}
+	return field(downSecondsField, down...)
+}
+
+func decodeDownSeconds(unknown []byte) (_ map[rangemap.NodeID]uint32, ok bool) {
+	down, ok := pairs(unknown, downSecondsField)
+	if !ok {
+		return nil, false
+	}
+	seconds := map[rangemap.NodeID]uint32{}
+	for pair := range slices.Chunk(down, 2) {
+		seconds[rangemap.NodeID(pair[0])] = uint32(min(pair[1], math.MaxUint32))
+	}
+	return seconds, true
 }
 
 // pairs reads a field that holds pairs of uvarints. ok is false if it is malformed or too long.
@@ -118,7 +132,7 @@ func IsUnchecked(h *pdpb.RequestHeader) bool {
 	return h != nil && read(h.XXX_unrecognized, uncheckedField)
 }
 
-// DemandChecks tells a node to report every range again, each after a quorum check.
+// DemandChecks tells a node to confirm or report every range again, each after a quorum check.
 func DemandChecks(message *pdpb.RegionHeartbeatResponse) {
 	message.XXX_unrecognized = field(demandsChecksField)
 }

@@ -66,6 +66,9 @@ func extendedMessages() []any {
 	LimitCopy(&command, 1, 1)
 	SetCorroborationRequests(&questions, nil)
 	SetDiffering(&differing, rangemap.BucketSet{})
+	InviteItems(&differing)
+	var unconfirmed pdpb.RegionHeartbeatResponse
+	SetUnconfirmed(&unconfirmed, nil)
 	DemandChecks(&demand)
 	SetReceipt(&receipt, 1)
 	SetWanted(&wanted, nil)
@@ -111,6 +114,8 @@ func extendedMessages() []any {
 		&wanted,
 		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),
+		PackItems(nil, 1, new(rangemap.Itemized)),
+		&unconfirmed,
 		&demand, toPin, pinned,
 	}
 }

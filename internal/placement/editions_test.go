@@ -57,24 +57,11 @@ func TestAnEditionHasOnlyWhatAMajorityHasAndComesOnlyFromTheLeader(t *testing.T)
 	want(t, "a deposed leader's edition", <-a.edition(press), "none")
 }
 
-// Only a and b have the split. Then b loses its disk, and a dies.
 func TestAnEditionHasNoRouteThatMayHaveGoneBack(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	g := newGroup(t)
-	a := g.members[0]
-	b := g.members[1]
-	c := g.members[2]
-	c.leadThenFallBehind()
-	a.lead()
-	a.tell(report(200, "g", "k", 4, 1))
-	a.stop()
-	b.stop()
-	b.disk = vfs.NewCrashableMem()
-	b.start()
-	c.deaf.Store(false)
-	c.lead()
+	c := leaderThatLacksASplit(t)
 	want(t, "a stale edition", <-c.edition(c.press()), "none")
 }
 
@@ -89,4 +76,22 @@ func TestMutantsOfTheEditionsAreCaught(t *testing.T) {
 			mutant.Caught(t, "./internal/placement", "TestAnEditionHas", m.says, edit)
 		})
 	}
+}
+
+// leaderThatLacksASplit returns c. Only a and b had the split. Then b lost its disk, and a died.
+func leaderThatLacksASplit(t *testing.T) *member {
+	g := newGroup(t)
+	a := g.members[0]
+	b := g.members[1]
+	c := g.members[2]
+	c.leadThenFallBehind()
+	a.lead()
+	a.tell(report(200, "g", "k", 4, 1))
+	a.stop()
+	b.stop()
+	b.disk = vfs.NewCrashableMem()
+	b.start()
+	c.deaf.Store(false)
+	c.lead()
+	return c
 }

@@ -7,6 +7,29 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
+func TestRemovedRulesOfItemsAreCaught(t *testing.T) {
+	for name, m := range map[string]mutant.Mutant{
+		"any node confirms": {
+			File: "itemize.go", Old: "r.Leader != node", New: "r.ID == 0",
+			Says: "for another node",
+		},
+		"any fingerprint confirms": {
+			File: "itemize.go", Old: " || r.fingerprint() != item.Fingerprint", New: "",
+			Says: "unconfirmed: got",
+		},
+		"later changes are confirmed too": {
+			File: "report.go", Old: "s.confirmedIn = 0", New: "",
+			Says: "after a stale report",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.File = "internal/placement/rangemap/" + m.File
+			m.CaughtBy(t, "./internal/placement", "TestItemsConfirmOnly")
+		})
+	}
+}
+
 func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 	for test, m := range map[string]mutant.Mutant{
 		"TestARefusedLookupAsksForItsRange": {
@@ -23,6 +46,26 @@ func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 			File: "internal/placement/routesyncer/warmup.go",
 			Old:  "p.hasMore || p.warming", New: "p.warming",
 			Says: "every range is made to report",
+		},
+		"TestACheckedDigestLeavesOutARangeWithoutAQuorum": {
+			File: "internal/store/takeover.go",
+			Old:  " || !n.passesRecheck(r)", New: "",
+			Says: "without the quorum check",
+		},
+		"TestANodeThatWasGivenUpConfirmsNothing": {
+			File: "internal/placement/takeover.go",
+			Old:  "CheckNotBanned(); err != nil", New: "CheckNotBanned(); false",
+			Says: "made its old route fresh",
+		},
+		"TestReceiptsOfAllStreamsShareOneRate": {
+			File: "internal/placement/session.go",
+			Old:  "s.leader.receipts.Reserve().Delay()", New: "0",
+			Says: "receipts took only",
+		},
+		"TestATombstoneEvictsOlderRoutesThatCameAfterAPurge": {
+			File: "internal/placement/rangemap/tombstone.go",
+			Old:  "leaf.reached = 0", New: "",
+			Says: "outlived a later tombstone",
 		},
 		"TestUrgentReportsOvertakeABacklog": {
 			File: "internal/store/reportqueue/queue.go",

@@ -77,6 +77,10 @@ type member struct {
 	deaf atomic.Bool
 	// dialed is the set of connections that this member has made to the others.
 	dialed sync.Map
+	// failsOneHandover is cleared by the handover that it fails.
+	failsOneHandover atomic.Bool
+	// mayLoad, if it is set before the start, holds up the loading of routes until it is closed.
+	mayLoad chan struct{}
 	// full disks fail every write.
 	full, failedToWrite atomic.Bool
 	term                atomic.Pointer[term]
@@ -193,6 +197,9 @@ func (m *member) start() {
 	host.Now = func() time.Duration { return m.clock.now() + time.Duration(m.skipped.Load()) }
 	host.BootDir = m.bootDir
 	host.FS = errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if m.mayLoad != nil && op.Kind == errorfs.OpOpen {
+			<-m.mayLoad
+		}
 		if m.full.Load() && op.Kind == errorfs.OpFileWrite {
 			m.failedToWrite.Store(true)
 			return syscall.ENOSPC
@@ -312,6 +319,9 @@ func (m *member) Group() routesyncer.Group {
 }
 
 func (m *member) HandOverTo(_ context.Context, addr string) error {
+	if m.failsOneHandover.Swap(false) {
+		return errors.New("the successor did not take over in time")
+	}
 	for _, other := range m.members {
 		if other.addr == addr {
 			m.resign()

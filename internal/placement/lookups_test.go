@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -79,24 +77,11 @@ func TestAFrameGetsOnlyWhatAMajorityHasAndOnlyFromTheLeader(t *testing.T) {
 	want(t, "a deposed leader's routes", <-a.lookUp("a"), "[]")
 }
 
-// Only a and b have the split. Then b loses its disk, and a dies.
 func TestAFrameGetsNoRouteThatMayHaveGoneBack(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	g := newGroup(t)
-	a := g.members[0]
-	b := g.members[1]
-	c := g.members[2]
-	c.leadThenFallBehind()
-	a.lead()
-	a.tell(report(200, "g", "k", 4, 1))
-	a.stop()
-	b.stop()
-	b.disk = vfs.NewCrashableMem()
-	b.start()
-	c.deaf.Store(false)
-	c.lead()
+	c := leaderThatLacksASplit(t)
 	c.leader()
 	want(t, "a stale route", <-c.lookUp("h"), "[none]")
 }

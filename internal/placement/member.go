@@ -72,7 +72,7 @@ func (m running) Group() routesyncer.Group {
 func (m running) HandOverTo(ctx context.Context, addr string) error {
 	for _, each := range m.Status().Members {
 		if each.Addr == addr {
-			return m.Handover(ctx, each.Name)
+			return m.HandOverBecause(ctx, each.Name, "the leader still lacked many routes")
 		}
 	}
 	return ErrNotFound

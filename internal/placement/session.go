@@ -17,19 +17,26 @@ import (
 // a node which does not read cannot block the leader. The planner repeats any step that is lost.
 const outboxSize = 256
 
+// receiptsPerS bounds the receipts for all nodes together, and so the packs that they send. A node
+// sends a pack as soon as it has a receipt, however few reports are due. After the loss of a zone,
+// hundreds of them would each send one in every round trip. Full packs at this rate have 512,000
+// reports a second, which is more than the leader absorbs.
+const receiptsPerS = 2000
+
 // ErrReportAgain ends a session whose reports were lost through no fault of its node. The node then
 // opens a new one, on which it makes up for them.
 var ErrReportAgain = errors.New("some reports could not be kept: report again")
 
 // Message goes to a storage node. It is one of: a command, the rejection of a range's report,
-// questions about claims, the answer to a digest, a demand for quorum checks, a receipt, or the
-// ranges that are wanted first. An empty one only tells the node the leader's fence.
+// questions about claims, the answer to a digest or to its items, a demand for quorum checks, a
+// receipt, or the ranges that are wanted first. An empty one only tells the leader's fence.
 type Message struct {
 	Command               *Command
 	Range                 rangemap.RangeID
 	Rejected              error
 	CorroborationRequests []pdext.CorroborationRequest
 	Differing             *rangemap.BucketSet
+	Unconfirmed           *[]rangemap.RangeID
 	DemandsChecks         bool
 	Receipt               uint64
 	Wanted                []uint64
@@ -43,6 +50,9 @@ type Session struct {
 	outbox chan Message
 	// leaderIsUpToDate and demandedChecks belong to the goroutine that calls TakesUnchecked.
 	leaderIsUpToDate, demandedChecks bool
+	// heldReceipt is sent at receiptDue, which is otherwise nil. Both belong to the caller of Next.
+	heldReceipt uint64
+	receiptDue  <-chan time.Time
 	// ctx is cancelled when the term ends, by Close, or with the cause ErrReportAgain.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -117,13 +127,20 @@ func (s *Session) send(m Message) bool {
 
 // Next waits for a message to the node. Its error says why the session is over.
 func (s *Session) Next() (Message, error) {
-	select {
-	case m := <-s.outbox:
-		return m, nil
-	case serial := <-s.inbox.receipts:
-		return Message{Receipt: serial}, nil
-	case <-s.ctx.Done():
-		return Message{}, s.Err()
+	for {
+		select {
+		case m := <-s.outbox:
+			return m, nil
+		case s.heldReceipt = <-s.inbox.receipts:
+			if s.receiptDue == nil {
+				s.receiptDue = time.After(s.leader.receipts.Reserve().Delay())
+			}
+		case <-s.receiptDue:
+			s.receiptDue = nil
+			return Message{Receipt: s.heldReceipt}, nil
+		case <-s.ctx.Done():
+			return Message{}, s.Err()
+		}
 	}
 }
 
@@ -201,13 +218,16 @@ func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) t
 		s = <-l.reporting // Nobody else takes from it.
 	}
 	if !claims.isBatching {
-		claims.sendQuestions()
+		claims.sendQuestions(l.now())
 	}
 	return time.Since(began)
 }
 
-// isFlooded says that many streams have reports waiting.
-func (l *Leader) isFlooded() bool { return len(l.reporting) >= floodStreams }
+// isFlooded says that many streams have reports waiting, or that questions have lately gone beyond
+// their budget. A leader that keeps up with a flood has no streams waiting.
+func (l *Leader) isFlooded() bool {
+	return len(l.reporting) >= floodStreams || l.now() < l.corroboration.claims.overBudgetUntil
+}
 
 // absorb applies one report, or rejects it. If a report named an unknown node and the rejection
 // could not be sent, the session is asked to report again once that node has registered.

@@ -3,8 +3,10 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -12,19 +14,42 @@ import (
 // every range reporting again. journal/takeover.md has the measurements.
 
 // ConfirmDigest takes a digest that a node made after it had stored this leader's fence, and tells
-// the node which buckets to report in full. See rangemap/confirm.go.
+// the node which buckets differ. See rangemap/confirm.go.
 func (s *Session) ConfirmDigest(node rangemap.NodeID, digest *rangemap.Digest) error {
-	l := s.leader
-	if err := l.routes.AwaitRoutes(s.ctx); err != nil {
+	if err := s.leader.routes.AwaitRoutes(s.ctx); err != nil {
 		return err
 	}
+	return s.confirm(node, func(m *rangemap.Map) (Message, error) {
+		differing, err := m.ConfirmDigest(node, digest, s.leader.now())
+		return Message{Differing: &differing}, err
+	})
+}
+
+// ConfirmItems is ConfirmDigest for the ranges of the buckets that differed.
+func (s *Session) ConfirmItems(node rangemap.NodeID, items *rangemap.Itemized) error {
+	return s.confirm(node, func(m *rangemap.Map) (Message, error) {
+		unconfirmed, err := m.ConfirmItems(node, items, s.leader.now())
+		return Message{Unconfirmed: &unconfirmed}, err
+	})
+}
+
+func (s *Session) confirm(
+	node rangemap.NodeID, compare func(*rangemap.Map) (Message, error),
+) error {
+	l := s.leader
 	return s.asNode(node, func(m *rangemap.Map) error {
-		differing, err := m.ConfirmDigest(node, digest, l.now())
+		// A confirmation stands for reports, and those of a node that was given up are refused.
+		if err := l.nodes[node].Record.CheckNotBanned(); err != nil {
+			return err
+		}
+		answer, err := compare(m)
 		if err != nil {
 			return err
 		}
 		l.sessions.add(node, s)
-		s.send(Message{Differing: &differing})
+		if !s.send(answer) {
+			s.end(ErrReportAgain) // Without an answer, the node would report every range.
+		}
 		return nil
 	})
 }
@@ -55,15 +80,29 @@ func (s *Session) TakesUnchecked() bool {
 }
 
 // handOverIfCold gives leadership to a member that has the routes, if this one would need seconds
-// to get them. A handover delays timestamps by only a few milliseconds.
+// to get them. A handover delays timestamps by only a few milliseconds. One that fails delays them
+// for longer, so the pause between attempts doubles.
 func (l *Leader) handOverIfCold() {
-	if addr := l.routes.BetterLeader(l.ctx); addr != "" {
-		slog.Info("handing over, as this member has yet to load its routes", "to", addr)
-		if err := l.member.HandOverTo(l.ctx, addr); err != nil && l.ctx.Err() == nil {
-			slog.Warn("cannot hand over, so routes wait until they have loaded", "error", err)
+	const lookEvery = 250 * time.Millisecond
+	afterFailure := lookEvery
+	for l.routes.IsCold() {
+		pause := lookEvery
+		if addr := l.routes.BetterLeader(l.ctx); addr != "" {
+			slog.Info("handing over, as this member has yet to load its routes", "to", addr)
+			if err := l.member.HandOverTo(l.ctx, addr); err != nil && l.ctx.Err() == nil {
+				slog.Warn("cannot hand over yet, so routes wait", "error", err)
+			}
+			pause = afterFailure
+			afterFailure *= 2
+		}
+		if !machine.Sleep(l.ctx, pause) {
+			return
 		}
 	}
 }
+
+// IsLoading says that the member at an address is known to be loading its routes.
+func (l *Leader) IsLoading(addr string) bool { return l.syncer.IsLoading(addr) }
 
 // Warming counts the members that are known to be loading their routes.
 func (l *Leader) Warming() int { return l.syncer.Warming() }

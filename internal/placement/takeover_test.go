@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -76,6 +77,63 @@ func TestADigestConfirmsOnlyWhatIsUnchangedAndUnderTheFence(t *testing.T) {
 	split.Header = knowing(1)
 	b.tell(split)
 	want(t, "fresh ranges after a stale report", b.freshAfter(now), []rangemap.RangeID{100})
+}
+
+// unconfirmed sends a node's items in term 2, and returns the answer.
+func (m *member) unconfirmed(
+	node rangemap.NodeID, reports ...*pdpb.RegionHeartbeatRequest,
+) []uint64 {
+	var items rangemap.Itemized
+	for _, each := range reports {
+		items.Add(new(pdext.RangeOfReport(each)))
+	}
+	message, err := m.send(pdext.PackItems(knowing(2), node, &items)).Recv()
+	labtest.Must(m.t, err)
+	ids, isAnswer := pdext.UnconfirmedOf(message)
+	want(m.t, "an answer to the items", isAnswer, true)
+	return ids
+}
+
+func TestItemsConfirmOnlyWhatIsUnchangedAndLedByTheirSender(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newGroup(t).members[0]
+	same := report(100, "", "g", 2, 1)
+	last := report(300, "p", "", 2, 1)
+	a.tell(same, report(200, "g", "p", 2, 1), last)
+	a.lead()
+	want(t, "unconfirmed for another node", a.unconfirmed(2, same), []uint64{100})
+	want(t, "unconfirmed", a.unconfirmed(1, same, report(200, "g", "p", 2, 2), last), []uint64{200})
+	want(t, "fresh ranges", a.freshAfter(digestOf(2)), []rangemap.RangeID{100, 300})
+
+	split := report(300, "p", "", 3, 1)
+	split.Header = knowing(1)
+	a.tell(split)
+	want(t, "fresh after a stale report", a.freshAfter(digestOf(2)), []rangemap.RangeID{100})
+}
+
+func TestAColdLeaderHandsOverAgainAfterAFailure(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	c := g.members[2]
+	c.stop()
+	a.tell(many(25_000, 2)...)
+	c.mayLoad = make(chan struct{})
+	defer close(c.mayLoad)
+	c.start()
+	c.failsOneHandover.Store(true)
+	a.resign()
+	c.lead()
+	labtest.Await(t, func() error {
+		if g.LeaderAddr() == c.addr {
+			return errors.New("the member without routes still leads")
+		}
+		return nil
+	})
 }
 
 func TestRemovedRulesOfDigestsAreCaught(t *testing.T) {

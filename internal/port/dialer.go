@@ -44,9 +44,12 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	config := d.Identity.ClientTLS(d.Expect...)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
-	if d.Identity.Self().Role == trust.Member {
-		// A port refuses a list of protocols unless it knows one of them.
+	// A port refuses a list of protocols unless it knows one of them.
+	switch d.Identity.Self().Role {
+	case trust.Member:
 		config.NextProtos = []string{"http/1.1", memberHint}
+	case trust.Relay, trust.Store, trust.Admin:
+		config.NextProtos = []string{"http/1.1", staffHint}
 	}
 	conn = &tracked{conn, d.Identity}
 	secured := tls.Client(conn, config)

@@ -26,9 +26,42 @@
 //
 // A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a
 // flood of them delays new connections, and spares those that are open (handshake.go). The queue
-// for turns is bounded, and members have one of their own (turns.go).
+// for turns is bounded, and members have one of their own (turns.go). A member also lets gateways
+// in only as fast as it keeps a leader (intake.go).
 //
 // Without TLS, memory is bounded only for each connection, and the costly methods not at all.
 //
 // See journal/one-port-and-roles.md and journal/sharing-by-identity.md.
+//
+// # The limits on one identity
+//
+// These are the limits behind docs/threat-model.md, including those that the servers on a port
+// enforce. A member's certificate is exempt from those on connections and memory, and an admin's
+// from those on memory.
+//
+//   - Connections. A process takes 50,000. It takes fewer if that is over seven eighths of its
+//     limit on open files, or if they would need over half of its memory, at 44 KiB for a gateway's
+//     session and 192 KiB for any other. A new one has 10 s to finish its handshake and name its
+//     protocol, and an idle one is closed after 15 minutes.
+//   - Messages have at most 16 MiB, or 32 MiB between storage nodes and 64 MiB between members. Of
+//     a longer batch, a storage node serves the requests that fit in 15 MiB, refuses up to 4,096
+//     more one by one, and then ends the stream.
+//   - Unfinished requests may take 64 MiB on one connection, or 128 MiB at a storage node, and 256
+//     MiB on all of an identity's. Unread answers may take 256 MiB, or 384 MiB at a storage node.
+//     The first 64 KiB of a connection are free, or 2 KiB of a fast lane session's answers. Beyond
+//     a limit, the identity's largest connection is closed.
+//   - Compressed requests count at their unpacked size. Two of over 32 KiB are unpacked at once,
+//     and each identity has two places in that queue.
+//   - Requests for over 64 timestamps get 64 million a second in the whole cluster, in equal
+//     shares. Of the leader's 262 million a second, one relay's polls get at most 160 million, and
+//     its detours 20 million more through each follower.
+//   - A fast lane session may send 250,000 datagrams a second, and as many frames on its
+//     connection. Package fastlane has the limits on its calls.
+//   - Heartbeats, lookups and reads of the dashboard may each have a second's work waiting, or one
+//     request once all identities have two seconds' work waiting. Beyond that, the caller gets the
+//     HTTP status 429 or the gRPC code ResourceExhausted (package workgate).
+//   - Route scans and lists of nodes run 64 at once for each method. A query for over 64 routes
+//     counts as a scan.
+//
+// Package store has the limits of a storage node's loop, and those on its peers.
 package port

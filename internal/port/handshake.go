@@ -18,6 +18,9 @@ import (
 // handshake does not wait behind a fleet's. It is never chosen, and proves nothing.
 const memberHint = "meridian-member"
 
+// staffHint is offered in the same way by relays, storage nodes and operators, who pass the intake.
+const staffHint = "meridian-staff"
+
 // A handshake is refused unless it can begin timeToFinish before its deadline. In a queue that is
 // always full, each would otherwise begin just before that, and its work would be lost.
 const timeToFinish = 3 * time.Second
@@ -44,6 +47,7 @@ type handshakeConn struct {
 	*accountedConn
 	// turns is nil once the handshake is over. Until then, one goroutine uses the connection.
 	turns   *turns
+	intake  *intake
 	claim   claim
 	hasTurn bool
 }
@@ -56,7 +60,7 @@ func pacedTLS(config *tls.Config) *tls.Config {
 	}
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn := hello.Conn.(*handshakeConn)
-		if err := conn.begin(slices.Contains(hello.SupportedProtos, memberHint)); err != nil {
+		if err := conn.begin(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
 		return config.GetConfigForClient(hello)
@@ -68,7 +72,7 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 	if p.tls == nil {
 		return tcp, nil
 	}
-	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes}
+	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes, intake: p.intake}
 	paced.claim.deadline = deadline
 	if from, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
 		paced.claim.host = from.AddrPort().Addr()
@@ -81,12 +85,19 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 }
 
 // begin waits for the first turn. It fails if the caller has left by then.
-func (c *handshakeConn) begin(isMember bool) error {
-	c.claim.isMember = isMember
+func (c *handshakeConn) begin(hints []string) error {
+	c.claim.isMember = slices.Contains(hints, memberHint)
 	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
 	deadline := c.claim.deadline
 	c.claim.deadline = deadline.Add(-timeToFinish)
-	if err := c.takeTurn(); err != nil {
+	var err error
+	if !c.claim.isMember && !slices.Contains(hints, staffHint) {
+		err = c.intake.enter(c.claim.deadline)
+	}
+	if err == nil {
+		err = c.takeTurn()
+	}
+	if err != nil {
 		// crypto/tls would only tell the caller of an internal error. The caller may have left.
 		_, _ = io.WriteString(c.accountedConn, fastlane.BusyAlert)
 		return err

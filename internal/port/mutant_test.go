@@ -30,5 +30,11 @@ func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
 	caught("TestAQueuedCaller", "had left was served", "handshake.go",
 		"if c.hasHungUp() {", "if false {")
 	caught("TestAQueuedCaller", "wrong queue", "handshake.go",
-		"c.claim.isMember = isMember", "c.claim.isMember = false")
+		"c.claim.isMember = slices.Contains(hints, memberHint)", "c.claim.isMember = false")
+}
+
+func TestAnIntakeThatIgnoresTheLeaderIsCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/port", "TestAFleetWaitsUntil", "were let in", mutant.Edit{
+		File: "internal/port/intake.go", Old: "if hasLeader {", New: "if true {",
+	})
 }

@@ -35,6 +35,8 @@ type Port struct {
 	conns *connTable
 	// handshakes says which TLS handshakes may compute. See handshakeConn.
 	handshakes *turns
+	// intake is nil unless PaceGateways has been called.
+	intake *intake
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
 	// rejectionLogs keeps a scanner or a misconfigured fleet from filling the log.

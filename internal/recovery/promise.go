@@ -41,7 +41,11 @@ func (s Survey) Survivors(cluster uint64) leadership.Members {
 // Promised makes the final plan for a generation that the survivors of an earlier survey have been
 // asked to promise. It fails until all of them have stored that promise. From then on none of them
 // can serve or change its log, so the floors from this survey cannot become out of date.
+//
+// Without an operator, a survivor that has fallen silent is left out if the plan holds without it.
+// That is the plan which would have been made had it been silent from the start.
 func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, error) {
+	var silent error
 	for _, addr := range slices.Sorted(maps.Keys(earlier.Members)) {
 		was := earlier.Members[addr]
 		is := s.Members[addr]
@@ -50,13 +54,19 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 			// It has no part in either generation.
 		case is != nil && is.Status.Generation > generation:
 			return Plan{}, leadership.ErrOvertaken
+		case is == nil && s.Unattended:
+			silent = fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
 		case is == nil || is.Status.Generation < generation || !is.Stored:
 			return Plan{}, fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
 		}
 	}
 	s.promised = generation
 	s.beforePromise = earlier.Members
-	return s.Recovery()
+	plan, err := s.Recovery()
+	if err != nil && silent != nil && !errors.Is(err, leadership.ErrOvertaken) {
+		return Plan{}, silent
+	}
+	return plan, err
 }
 
 // PromisedRestoration makes the final plan for a generation that the keepers have been asked to
@@ -125,6 +135,15 @@ const (
 	PromiseTimeout   = 15 * time.Second
 	promisePollEvery = 50 * time.Millisecond
 )
+
+// TimeForPromises is longer if no operator is waiting. On a congested network, one round of
+// AwaitPromises can take most of PromiseTimeout.
+func (o Orders) TimeForPromises() time.Duration {
+	if o.Unattended {
+		return 2 * PromiseTimeout
+	}
+	return PromiseTimeout
+}
 
 const generationsPerSecond = leadership.GenerationsPerSecond
 

@@ -321,6 +321,9 @@ func (s Survey) callOnKeepers(ctx context.Context, dialer port.Dialer, p Plan) {
 		if n == nil || n.Cluster != p.Cluster {
 			continue
 		}
+		if n.Kept != nil && n.Kept.Promised >= p.Generation {
+			continue
+		}
 		promise := pdext.Promise{Generation: p.Generation}
 		promise.Addressee = pdext.Addressee{Cluster: p.Cluster, Node: n.Node}
 		calls.Go(func() error {

@@ -442,9 +442,11 @@ func (p *fakeCoordinator) confirm(
 	message *pdpb.RegionHeartbeatRequest, answers chan<- *pdpb.RegionHeartbeatResponse,
 ) {
 	node, digest, _ := pdext.DigestOf(message)
-	if digest == nil {
+	itemizer, items, _ := pdext.ItemsOf(message)
+	if digest == nil && items == nil {
 		return
 	}
+	node = max(node, itemizer)
 	defer p.locked()()
 	view := rangemap.New()
 	view.PutNode(rangemap.NodeRecord{ID: node}, 0)
@@ -454,9 +456,15 @@ func (p *fakeCoordinator) confirm(
 	for _, known := range p.ranges {
 		view.Learn(known.report)
 	}
-	differing, _ := view.ConfirmDigest(node, digest, 0)
 	answer := &pdpb.RegionHeartbeatResponse{Header: p.header()}
-	pdext.SetDiffering(answer, differing)
+	if digest != nil {
+		differing, _ := view.ConfirmDigest(node, digest, 0)
+		pdext.SetDiffering(answer, differing)
+		pdext.InviteItems(answer)
+	} else {
+		unconfirmed, _ := view.ConfirmItems(node, items, 0)
+		pdext.SetUnconfirmed(answer, unconfirmed)
+	}
 	select {
 	case answers <- answer:
 	default:

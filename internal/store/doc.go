@@ -28,6 +28,7 @@
 //	bancheck     the lease, and whether a request may be answered
 //	countersign  the notaries, and when a message may leave
 //	primary      questions about transactions to other nodes
+//	turns        the queues of transactions that keep losing conflicts
 //
 // The rest of this comment explains why an old disk cannot vote. The coordinator's members solve
 // the same problem in another way, which package leadership describes.
@@ -101,4 +102,40 @@
 // spec/notary.pml and spec/notary-raft.pml model the notaries, and spec/storage.pml level 1.
 // The simulator in sim_test.go runs both levels and the switch against lost, old and cloned
 // disks. docs/storage-node.md lists what cannot be detected, and journal/notaries.md has the costs.
+//
+// # What one certificate may cost a node
+//
+// These limits add to those of package port. They keep a stolen certificate from filling a node's
+// memory, or keeping its loop from others (docs/threat-model.md). For any identity:
+//
+//   - Its requests and messages may have 16 MiB waiting for the loop, of 256 MiB for all. They get
+//     10 ms of each turn, or up to 100 ms while it is behind and turns are long (package lanes).
+//   - Committed entries get 50 ms of each turn while they are new, and ranges with older ones share
+//     50 ms more (deferral.go). A replica with 16 MiB waiting takes no further writes. This time is
+//     shared among ranges, so an identity that writes to many has many shares.
+//   - It may have 16 reads whose replies are being built. Of replies above 256 KiB, 4 are built at
+//     once for all identities, first come, first served.
+//
+// For the certificate of a peer:
+//
+//   - A frame has at most 32 MiB. A message has 1 MiB, or for Raft 131,072 entries. A change of a
+//     range has 16 MiB of JSON, which is room for a split at 4,096 keys, and a larger one halts the
+//     replica.
+//   - Its questions about transactions may take 32 MiB, and 16 are answered at once.
+//   - Messages that its nodes have not read may take 256 MiB, beyond which those of the node that
+//     has been stuck for longest are dropped. One turn sends one node 32 MiB of entries.
+//   - A range's log may have 16 MiB in memory, and all longer ones 1 GiB together.
+//   - Its splits and copies may make 12,500 replicas, and 10 more each second while the node has
+//     under 50,000.
+//   - It can occupy all 8 places for incoming copies. Each has one chunk and the index of 8 MiB of
+//     keys in memory, and up to 16 GiB on the disk, or more while 5% of that stays free. Together
+//     they leave 256 MiB, or an eighth of a smaller disk.
+//
+// # Under PD
+//
+// The nodes need nothing beyond PD's protocol, and do without fences, copy rates and the ban check
+// when the coordinator has none. They announce version 4.0.0, so that PD asks for no joint
+// consensus. PD refuses no second process, chooses no notaries, and remembers no stamp, so every
+// start waits for the node's peers. Nor does it understand that one node replaces another, so the
+// operator must remove the old one.
 package store

@@ -2,7 +2,6 @@ package store
 
 import (
 	"testing"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -133,25 +132,7 @@ func TestAnOldDiskAsksALearnerThatMayBeTheFifthVoter(t *testing.T) {
 			for _, h := range c.hosts[1:] {
 				h.start()
 			}
-			checkNoStaleLeader := func() {
-				if lagging[0].count((*replica).leads)+lagging[1].count((*replica).leads) > 0 {
-					fifth.stop()
-					c.expect(key, "new")
-					t.Fatal("a replica that lacks the write was elected")
-				}
-			}
-			c.await("the old disk has asked the fifth voter", func() bool {
-				checkNoStaleLeader()
-				return rolledBack.count(func(r *replica) bool {
-					return r.recovery != nil && r.recovery.Answers[learner].LastIndex != 0
-				}) == 1
-			})
-			for range 3 * electionTicks {
-				time.Sleep(tickInterval)
-				checkNoStaleLeader()
-			}
-			fifth.deafTo.Store(0)
-			c.expect(key, "new")
+			c.expectNoStaleLeader(key, lagging, rolledBack, fifth, learner)
 		})
 	}
 }

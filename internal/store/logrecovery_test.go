@@ -206,26 +206,7 @@ func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
 			for _, h := range []*host{rolledBack, lagging[0], lagging[1], intact} {
 				h.start()
 			}
-			checkNoStaleLeader := func() {
-				if lagging[0].count((*replica).leads)+lagging[1].count((*replica).leads) > 0 {
-					intact.stop()
-					c.expect(key, "new")
-					t.Fatal("a replica that lacks the write was elected")
-				}
-			}
-			node := intact.id()
-			c.await("the old disk has asked the new voter", func() bool {
-				checkNoStaleLeader()
-				return rolledBack.count(func(r *replica) bool {
-					return r.recovery != nil && r.recovery.Answers[node].LastIndex != 0
-				}) == 1
-			})
-			for range 3 * electionTicks {
-				time.Sleep(tickInterval)
-				checkNoStaleLeader()
-			}
-			intact.deafTo.Store(0)
-			c.expect(key, "new")
+			c.expectNoStaleLeader(key, lagging, rolledBack, intact, intact.id())
 		})
 	}
 }
@@ -288,4 +269,30 @@ func TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm(t *testing.T) {
 			t.Errorf("term %d has a second leader", term)
 		}
 	}
+}
+
+// expectNoStaleLeader requires that neither lagging node is elected while the old disk gets the
+// intact node's answer, which it keeps under answerID. That node then hears again, and key is read.
+func (c *cluster) expectNoStaleLeader(
+	key []byte, lagging []*host, rolledBack, intact *host, answerID uint64,
+) {
+	checkNoStaleLeader := func() {
+		if lagging[0].count((*replica).leads)+lagging[1].count((*replica).leads) > 0 {
+			intact.stop()
+			c.expect(key, "new")
+			c.t.Fatal("a replica that lacks the write was elected")
+		}
+	}
+	c.await("the old disk has asked the intact voter", func() bool {
+		checkNoStaleLeader()
+		return rolledBack.count(func(r *replica) bool {
+			return r.recovery != nil && r.recovery.Answers[answerID].LastIndex != 0
+		}) == 1
+	})
+	for range 3 * electionTicks {
+		time.Sleep(tickInterval)
+		checkNoStaleLeader()
+	}
+	intact.deafTo.Store(0)
+	c.expect(key, "new")
 }

@@ -393,7 +393,7 @@ func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
 func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 	labtest.Heavy(t)
 	const stays = "it is not so that the old disk is set aside"
-	for test, m := range map[string]mutant.Mutant{
+	mutant.EachCaught(t, "internal/store", map[string]mutant.Mutant{
 		"TestAPeerThatWasAway": {
 			File: "link/mesh.go", Old: "-waitingSince > silenceLimit", New: "-waitingSince < 0",
 			Says: stays,
@@ -422,11 +422,5 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			File: "heartbeat.go", Old: "if s.unansweredStamp == nil {", New: "if true {",
 			Says: stays,
 		},
-	} {
-		t.Run(test, func(t *testing.T) {
-			t.Parallel()
-			m.File = "internal/store/" + m.File
-			m.CaughtBy(t, "./internal/store", "^"+test)
-		})
-	}
+	})
 }

@@ -34,6 +34,8 @@ type peerHealth struct {
 	shared map[uint64]int
 	// silent is the nodes that are taken for dead.
 	silent map[uint64]bool
+	// returning has those of them that have sent something since the last check.
+	returning map[uint64]bool
 	// suspicion is quicker, for the ranges that are in use. See suspects.go.
 	suspicion suspicion.Detector
 	// extraTimeout is added to the silence after which a node is taken for dead.
@@ -60,6 +62,7 @@ func newPeerHealth() peerHealth {
 		echoedAt: map[uint64]time.Duration{},
 
 		sameEchoes: map[uint64]repeatedEcho{},
+		returning:  map[uint64]bool{},
 	}
 }
 
@@ -99,6 +102,7 @@ func (h *peerHealth) findChanged(mesh *link.Mesh, now time.Duration) map[uint64]
 	ownPause := now - h.checkedAt - tickInterval
 	h.extraTimeout = min(max(h.extraTimeout-extraDecayPerTick, ownPause, 0), maxExtraTimeout)
 	h.checkedAt = now
+	clear(h.returning)
 	check := func(node uint64) {
 		extra := h.extraTimeout
 		if h.silent[node] {
@@ -117,6 +121,14 @@ func (h *peerHealth) findChanged(mesh *link.Mesh, now time.Duration) map[uint64]
 	}
 	return changed
 }
+
+func (h *peerHealth) noteMessage(from uint64) {
+	if h.silent[from] {
+		h.returning[from] = true
+	}
+}
+
+func (h *peerHealth) isStillSilent(node uint64) bool { return h.silent[node] && !h.returning[node] }
 
 // toggle takes a live node for dead, or a dead one for alive.
 func (h *peerHealth) toggle(node uint64) (hasReturned bool) {

@@ -20,15 +20,7 @@ func TestQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
 	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
 	const stalled = 0
 	const sound = 1
-	c := newCluster(t, 5, 2)
-	c.lead(testKey(stalled), 1)
-	c.lead(testKey(sound), 1)
-	for i, h := range c.hosts[3:] {
-		c.grow(testKey(sound), h.id())
-		c.shrink(testKey(sound), uint64(2+i))
-	}
-	var asker *node
-	c.hosts[3].inspect(func(n *node) { asker = n })
+	c, asker := startAsker(t, stalled, sound)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -65,15 +57,7 @@ func TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
 	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
 	const stalled = 0
 	const sound = 1
-	c := newCluster(t, 5, 2)
-	c.lead(testKey(stalled), 1)
-	c.lead(testKey(sound), 1)
-	for i, h := range c.hosts[3:] {
-		c.grow(testKey(sound), h.id())
-		c.shrink(testKey(sound), uint64(2+i))
-	}
-	var asker *node
-	c.hosts[3].inspect(func(n *node) { asker = n })
+	c, asker := startAsker(t, stalled, sound)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -101,4 +85,18 @@ func TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
 			t.Fatalf("a question about the sound range has got no answer in time: %v", err)
 		}
 	}
+}
+
+// startAsker has node 1 lead two ranges that share no follower, and returns node 4.
+func startAsker(t *testing.T, stalled, sound int) (*cluster, *node) {
+	c := newCluster(t, 5, 2)
+	c.lead(testKey(stalled), 1)
+	c.lead(testKey(sound), 1)
+	for i, h := range c.hosts[3:] {
+		c.grow(testKey(sound), h.id())
+		c.shrink(testKey(sound), uint64(2+i))
+	}
+	var asker *node
+	c.hosts[3].inspect(func(n *node) { asker = n })
+	return c, asker
 }

@@ -137,7 +137,7 @@ func (s *restingSet) servedRanges() []uint64 {
 }
 
 // askRestless brings the set up to date. It returns the replicas that may still not rest, which
-// include all that abstain or may be left over. The slice is valid until the next call.
+// include all that abstain or may be orphans. The slice is valid until the next call.
 func (n *node) askRestless(now time.Duration) []*replica {
 	s := &n.resting
 	n.compareOutlooks(now)
@@ -188,6 +188,10 @@ func (n *node) mayRest(r *replica, now time.Duration) bool {
 	agesAlone := func(a ack) bool {
 		return a.at >= now-desertedAfter && (a.listedIn == nil || a.at > a.listedIn.at)
 	}
-	return r.group == nil && r.role.takesPart && !n.mayBeLeftOver(r, now) &&
+	// One that waits to be woken has yet to ask its partners, so the coordinator need not be asked.
+	// But until an upgrade is finalized, node.leftovers must find it.
+	mayWait := n.formatLevel() >= noLeftoversLevel && n.awaitsWaking(r)
+	isForSweep := n.mayBeLeftOver(r, now) && !mayWait
+	return r.group == nil && r.role.takesPart && !isForSweep &&
 		!slices.ContainsFunc(r.acks, agesAlone)
 }

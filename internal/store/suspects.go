@@ -26,6 +26,7 @@ func (n *node) noteSignOfLife(from uint64, m wire.Message) {
 	hasPassedNotaries := m.Kind == wire.KindRaft || m.Kind == wire.KindQuorumReply ||
 		m.Kind == wire.KindChallengeMet
 	n.peers.suspicion.Hear(from, hasPassedNotaries)
+	n.peers.noteMessage(from)
 }
 
 // doubtLeader challenges all of a follower's peers, since the successor may have failed too.
@@ -54,9 +55,12 @@ func (n *node) tickSuspicion() {
 	}
 }
 
-// noteDemand is told that someone is looking for r's leader. If that has failed, r need not wait
-// for its turn among the thousands of replicas that are to be woken.
+// noteDemand is told that someone is looking for r's leader. So r need not wait for its turn among
+// the thousands of replicas that are to be woken, and replaces a leader that has failed.
 func (n *node) noteDemand(r *replica) {
+	if !r.leads() && n.awaitsWaking(r) && r.Majority(n.alive) && n.wake(r) == nil {
+		return
+	}
 	leader := r.Peer(r.Leader)
 	if leader == nil || leader == r.self || n.mustAbstain(r) || !r.Majority(n.alive) {
 		return

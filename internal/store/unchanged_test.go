@@ -18,7 +18,7 @@ func TestRangesThatWaitTheirTurnAfterAPowerCutNeedNoNewEntry(t *testing.T) {
 		return
 	}
 	const waiting = 300
-	ranges := maxAwakeToWake + waiting
+	ranges := maxWakeWindow + waiting
 	c := newCluster(t, 3, ranges)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()

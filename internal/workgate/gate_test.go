@@ -24,6 +24,8 @@ func workBy(name string, class Class, cost time.Duration) Work {
 func shares(g *Gate, kinds ...Work) []int {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
+	// The bucket starts full, and that burst would go to whichever goroutines happen to run first.
+	_ = g.Admit(ctx, workBy("first", Lookups, minBurst))
 	used := make([]atomic.Int64, len(kinds))
 	var callers sync.WaitGroup
 	for i, work := range kinds {

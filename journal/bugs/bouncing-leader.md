@@ -29,3 +29,6 @@ times as slow then stays for 15 s. The fix has not run on real machines. The sam
 and this does nothing about elections.
 
 **Tests.** `TestLeadershipStaysThoughLeadingIsSlowInBursts` and the others in `internal/consensus/linkmap/backoff_test.go`.
+
+**A second reading** of `linkmap/backoff.go`, by a model, found that a handover which failed kept its rise, so that a sick leader stayed for 15 s, and then for 60 s.
+The rise is now taken back (`TestAHandoverThatFailsRaisesNoBackoff`). A member that restarts still forgets the backoff.

@@ -9,6 +9,10 @@ healthy ranges, showed the payments. `txn.DB.TxnStatus` said "rolled back", so a
 
 **Fix.** The range marks such a verdict with an action of its own, and `TxnStatus` returns `ErrUndetermined`. A reader still takes the verdict, and removes the locks.
 
-**What is left.** `client-go`'s `GetTxnStatus` sends the same request as its readers, which need a verdict. [The manual](../../docs/recovery.md#ranges-that-have-lost-a-majority) says so.
+**Second reading,** by a model that had not written the fix. The watermark is at or above a timestamp from after the lost nodes' leases, so it is above the start of
+every commit that they can have confirmed. Splits, merges, copies, restarts and later rebuilds keep it, and it is read in the same step as the verdict. A primary lock that the
+rebuild brought back is called pending, and then undetermined. No fault was found in `TxnStatus`. Two other calls still gave the verdict:
+`client-go`'s `GetTxnStatus`, which was known, and `BatchRollback`, which was not. [Both are fixed](client-go-status-after-rebuild.md).
 
-**Test.** `TestACommitThatARebuildHasLostIsNotCalledRolledBack` in `internal/lab/checks/safety`. The safeguard has no mutant.
+**Tests.** `TestACommitThatARebuildHasLostIsNotCalledRolledBack` in `internal/lab/checks/safety`, and `TestNoCallerIsToldThatALostCommitWasRolledBack` in
+`internal/store/kvapi`, with mutants of the node's mark and of the client's use of it.

@@ -60,7 +60,7 @@ These passed with the seed 2280540. The others were not run.
 ## The whole check, on f0535032
 
 The seed was 1888030991, with 26 scenarios at a time beside other tests, so the machine was overloaded. `many-ranges` and `padded-range` were not reached. Of the other 162, 154 passed.
-The eight were then replayed with the same seed, beside one other test. None of these findings has been traced, or has a marked test.
+The eight were then replayed with the same seed, beside one other test.
 
 | scenario | finding | on replay |
 |---|---|---|
@@ -70,3 +70,18 @@ The eight were then replayed with the same seed, beside one other test. None of 
 | `sites-cut-off`, `hung-disks` | Writes stopped for 5 to 6 s. | passed |
 | `false-routes`, `bad-entries` | The scenario never reached its fault. | passed |
 | `reboots` | Service resumed after 3 s, where 2 s are promised. | passed |
+
+The first three rows were traced later, in [verdict-on-timestamps](../bugs/verdict-on-timestamps.md), [healthy-too-soon](../bugs/healthy-too-soon.md) (the finding on replay)
+and [commits-behind-tcp](../bugs/commits-behind-tcp.md). With those fixes, the three scenarios passed in one replay with the same seed.
+
+Three of the late scenarios were replayed once on de590b94, at a load of 50 to 130, and passed. The evidence of their failures had been deleted.
+
+| scenario | longest gap in a register's writes | limit |
+|---|---|---|
+| `reboots` | 0.6 s | 2 s |
+| `sites-cut-off` | 2.9 s | 5 s |
+| `hung-disks` | 4.7 s | 5 s |
+
+So `hung-disks` has little room, and the machine is probably not all to blame. Its writers went back to the hung node up to four times, and waited out their own 1 s each time.
+That fits a range that waits for the 3 s after which a hung node counts as dead, because no client has turned to its followers. A node's own pauses lengthen that wait, by up to 15 s.
+This is a reading of the record and the code, and no experiment has confirmed it.

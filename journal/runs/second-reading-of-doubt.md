@@ -22,3 +22,11 @@ Prolonging cannot begin support, and a pause now ends it. `TestWhatProlongsSuppo
 - A follower's time is behind by the delay of its leader's messages, except as far as its own clock confirms that delay. One that starts behind a link that takes 0.5 s
   may thus be near a victim's time, if the poll is late too.
 - A victim cannot tell a message that was delayed by just the length of its rollback from a prompt one. It then counts its peer until a newer message comes.
+
+## A reading of the last margin
+
+Another model read "leadership: leave room for delay and drift beside a short pause". Both of its changes only end contacts sooner. It found no wrong step: a late message hides a shift only at the victim,
+which now adds its round trip, and the witness's last offset is at most 0.5 s too low. Two corners were only read:
+
+- The 50 ms for drift cover 3% over the longest gap, although a contact follows a rate that is wrong by 12%.
+- Of several naps only the longest counts. So a victim whose clock is set forward in two steps, and which is not heard between them, is caught only if the witness has heard nothing for 1.5 s.

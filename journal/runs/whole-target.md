@@ -118,10 +118,105 @@ No answer was wrong, in 1.19 billion timestamps, and in 20,632 transfers whose f
 The load was then started afresh, before all ranges had reported again. Its p99 was 954 ms with no fault. **A zone without the leader was frozen for 40 s,** and the p99 rose to 2.5 s at once:
 the leader kept losing touch with its one remaining follower. Timestamps collapsed when the zone returned, and had not settled 160 s later. A node that was killed meanwhile was not repaired.
 
-## What is open
+### What the third run left open
 
 - Nothing protects the members' own packets where the queue is ahead of their sockets. Every gateway still has a session with every member, and retries, hedges and lookups go there in any stall.
   Where relays suffice, gateways should probably leave the members alone altogether.
 - An unattended recovery should not begin while all members are heard, and one that has ended the old generation should be repeated at once.
 - A member takes 24 to 33 s to load 4 million routes under load. Each election and each floor's term makes all ranges report again.
 - Not reached: a clean loss of the leader's zone, the repair of a node and of a rack, the faults of clocks and disks, a fleet's restart by itself, and 2+2+1.
+
+## The fourth run
+
+The question: do the shield round the members, their patient links and the cheaper reports carry the whole target through the loss of a zone, and of two members?
+A model of the links on one machine says that they do, but it has a tenth of the gateways and no storage nodes. The machines are as in the third run.
+
+**Timestamps held. Lookups, transfers and repair did not.** No answer was wrong, in 448 million timestamps and 15,927 transfers. The build was that of "journal: ask the question of the fourth run on real machines",
+with the gateways of "client: bound a large fleet that has fallen back on the members". A first attempt started its load too late, so its faults hit an idle cluster.
+The planner was therefore still moving leaders back, some 20,000 at a time, when this one began. The bank asked for 60 transfers a second.
+
+| from, s | fault | p50, ms | p99, ms | stall, s | routes a second, of 10,000 | longest gap of one teller, s |
+|---|---|---|---|---|---|---|
+| 0 | none | 16 | 47 | 0.2 | 8,700 | 1.0 |
+| 19 | The leader's zone is cut off. | 27 to 31 | 81 to 94 | 0.6 | 3,500 to 8,800 | **17** |
+| 59 | It returns. | 23 | 87 to 93 | 0.3 | 2,400 to 5,200 | **38** |
+| 109 | Two members lose power for 11 s. | | | 18 | 5,400 | 20 |
+| 140 | none | 22 to 28 | 80 to 92 | 0.3 | 4,700 to 6,500 | 5.5 |
+| 189 | The whole fleet restarts. | 72 | 4,653 | 12 | 1,600 | 7.0 |
+
+- Timestamps flowed again about 2 s after the two members had started. The rest of that stall is backlog.
+- The last gateways had not finished their restart 40 s later.
+- The lookups' backlog grew for the whole run, to three minutes. The probe got no route for 49 s after the zone's return. The cause is [racing-relays](../bugs/racing-relays.md).
+- After the zone's return the storage machines were at 95 to 98% of their processors.
+
+In a second load, a storage node was killed. **Its repair ran at a tenth of the budget's 4 GB/s.** We first suspected the copies' rates, since it sped up when we raised the budgets.
+But we had stopped the gateways in the same second, and the leader's gate had been refusing calls. With no gateways and a dead rack, repair ran at 2 GB/s, whatever the budget: 200 copies of about 1.6 s each.
+
+## The fifth run
+
+The question: with the relays' probes bounded, do lookups and repair keep up, and does the target hold through the remaining faults of the plan? No model on one machine had shown those probes.
+
+The build was that of "check: add large fleets, bad links, digests, lost commits and contention". **Lookups and repair kept up.** No answer was wrong, in 500 million timestamps and 17,440 transfers.
+
+| from, s | fault | p50, ms | p99, ms | stall, s | the bank's p99, s | longest gap of one teller, s |
+|---|---|---|---|---|---|---|
+| 0 | none | 15 | 50 | 0.21 | 0.66 | 1.0 |
+| 19 | A storage node dies, and is repaired. | 15 to 17 | 45 to 57 | 0.31 | 0.6, and 1.2 to 1.4 near the end | 2.4 |
+| 179 | Half of the relays lose power for 15 s. | 19 | 85 | 2.0 | 0.84 | 2.1 |
+| 210 | A rack of 24 nodes dies. | 17 | 51 | 0.26 | 1.9 | 3.1 |
+
+- The node's 23,811 ranges were repaired in 140 s, where the budget allows 95 s. That is 1.47 times the least, and the aim is 1.3.
+- The run ended 23 s into the rack's repair, which was then at a third of the budget. The budget alone would make it last 38 minutes.
+- All 10,000 lookups a second were answered, but with a p99 of 1.5 to 2.3 s: [full-frames-skip-relays](../bugs/full-frames-skip-relays.md).
+
+## The sixth run: 2+2+1
+
+The question: does the whole fleet ride out the loss of a near site, when that takes half of the relays, and every quorum check must then cross 30 ms?
+That depends on the gateways' number and not on the ranges', so this run has 240 storage nodes and 480,000 ranges of five replicas, on 120 machines.
+
+The build was that of "journal: count the check's last runs". **Timestamps held, and transfers did not.** No answer was wrong, in 200 million timestamps and 2,301 transfers.
+
+| from, s | fault | p50, ms | p99, ms | stall, s | lookups' p99, s | longest gap of one teller, s |
+|---|---|---|---|---|---|---|
+| 0 | none | 18 | 65 | 0.23 | 0.13 | 2.5 |
+| 18 | East, which has the leaders, is cut off. | 56 to 64 | 129 to 140 | 0.50 | 0.69 | **56** |
+| 58 | It returns. | 25 to 27 | 100 to 167 | 0.73 | 0.83, then 7.5 | **40** |
+
+We set the rule only after the nodes had started, so the default rule had begun to remove replicas, and their repair was still going on. The bank was 25 s behind before the fault.
+
+## The seventh run: the released code
+
+The question was the second one again, on the machines of the third run and the code of "store: name a leftover that waits, and answer a node as it returns".
+
+**Its timestamps were not checked.** One gateway machine had not finished its file when the merge began, and the cluster was given back before we saw that error.
+The bank's 16,734 transfers and 199 snapshots were right, and at the end all ranges were served, with no command.
+
+| fault | longest time without a route, s | longest gap of one teller, s |
+|---|---|---|
+| None, but the fleet has just connected. | 0.1 | 14 |
+| The leader loses power. | 1.0 | 1.3 |
+| It is frozen for 5 s. | 0.7 | 2.2 |
+| The relays cannot reach it. | 0.9 | 3.2 |
+| Its clock steps by an hour, and back. | 0.3 | 1.6 |
+| Its link gains 20 ms. | 0.3 | 3.3 |
+| Its zone is cut off for 40 s. | 0.5 | **14** |
+| The zone returns. | **14** | **20** |
+| Two members lose power for 11 s. | 14 | 18 |
+| The leader returns with an empty disk. | **25** | 2.1 |
+| The fleet restarts. | 1.4 | 3.8 |
+
+## The eighth run: the same code, checked
+
+A short run on as many machines repeated the loss of the leader's zone. No answer was wrong, in 160 million timestamps and 3,274 transfers.
+
+| fault | p50, ms | p99, ms | stall, s | lookups' p99, s | longest gap of one teller, s | the bank's p99, s |
+|---|---|---|---|---|---|---|
+| none | 13 | 50 | 0.20 | 0.32 | 0.8 | 0.2 |
+| The zone is cut off for 30 s. | 20 | 59 | 0.40 | 0.75 | **7.6** | 15 |
+| It returns. | 19 | 68 | 0.19 | 5.9 | **9.9** | 37 |
+
+## What is open
+
+- Transfers miss the 3 s that are allowed when a zone goes or returns. The fourth run's storage machines were saturated, at half a core for each node.
+- A fleet's start is not paced, since new gateways do not yet know its size.
+- Never run at this size: a rack's repair to its end, old and cloned disks, and a split that leaves gateways with the old leader.

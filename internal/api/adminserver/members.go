@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // readyTimeout is less than the 1 s that Kubernetes gives a probe by default.
@@ -79,8 +80,23 @@ func (s *Server) handover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.member.Handover(r.Context(), request.To)
+	err = s.handOverTo(r.Context(), request.To)
 	return s.health.Status(), httpjson.AsRefusal(err)
+}
+
+// handOverTo first waits for a successor that could answer no lookup, and would only hand back.
+func (s *Server) handOverTo(ctx context.Context, name string) error {
+	const maxWait = httpjson.AnswerTimeout * 2 / 3
+	waiting, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	successor, isListed := s.member.Status().Member(name)
+	leader, err := s.placement.Leader(ctx)
+	for err == nil && isListed && leader.IsLoading(successor.Addr) {
+		if !machine.Sleep(waiting, 50*time.Millisecond) {
+			return fmt.Errorf("member %s is still loading its routes: try again", name)
+		}
+	}
+	return s.member.Handover(ctx, name)
 }
 
 func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {

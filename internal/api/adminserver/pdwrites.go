@@ -87,7 +87,7 @@ func pdSetStoreState(r *http.Request, leader *placement.Leader) (any, error) {
 // pdHandover is `meridian member handover`. A resignation has no name in its path, which leaves the
 // choice of a successor to the leader.
 func (s *Server) pdHandover(r *http.Request) (any, error) {
-	err := s.member.Handover(r.Context(), r.PathValue("name"))
+	err := s.handOverTo(r.Context(), r.PathValue("name"))
 	return "Leadership has been handed over.", httpjson.AsRefusal(err)
 }
 

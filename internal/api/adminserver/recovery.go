@@ -97,10 +97,12 @@ func (s *Server) carryOut(
 			"%s is not a member of the group: run the command with the --addr of one of %s",
 			self, plan.State.Members)
 	}
+	s.recoveries.Add(1)
+	defer s.recoveries.Add(-1)
 	surveyed := survey.Members[self].Status.Generation
 	// The promise ends the old group. From here on we must finish even if the operator's command is
 	// interrupted, so the context no longer follows the request's.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery.PromiseTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), survey.TimeForPromises())
 	defer cancel()
 	err := s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
 		survey.Survivors(plan.Cluster))

@@ -179,7 +179,7 @@ func testGRPCRights(s secured) {
 	reading := `PD/(` + lookups + `)$|KV/Range$`
 	allowed := map[trust.Role]string{
 		trust.Relay:   reading,
-		trust.Member:  reading + `|KV/Put$`,
+		trust.Member:  reading,
 		trust.Gateway: reading + `|Tikv/`,
 		trust.Store:   reading + `|PD/(` + reports + `)$`,
 	}

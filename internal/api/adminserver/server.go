@@ -6,6 +6,7 @@ package adminserver
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerline/meridian/internal/api/dashboard"
 	"github.com/ledgerline/meridian/internal/api/health"
@@ -40,6 +41,8 @@ type Server struct {
 	history *dashboard.History
 	// renewing is held while the secret for proofs is renewed.
 	renewing sync.Mutex
+	// recoveries counts those that this member is carrying out.
+	recoveries atomic.Int32
 }
 
 // New returns the API of a member.

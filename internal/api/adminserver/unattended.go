@@ -1,7 +1,6 @@
 package adminserver
 
-// A majority of the members that waits for a missing one recovers by itself, if the roll shows that
-// this loses nothing (recovery/unattended.go). This file decides only when to try.
+// This file carries out the recoveries that need no operator, when recovery.Timer says so.
 
 import (
 	"context"
@@ -11,90 +10,86 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/router"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
 )
 
-const (
-	// leastStuck leaves time for an election, and for members that start one after another.
-	leastStuck = 10 * time.Second
-	// afterPromise outlasts a recovery that another member or an operator has begun.
-	afterPromise = time.Minute
-	// The missing member may yet return, which is cheaper than a new generation. So the promise is
-	// put off until the horizon has under shortWait to run, which costs no time. Slow wall clocks
-	// can keep that from ever being so, and patience ends at mostStuck.
-	shortWait = 2 * time.Second
-	mostStuck = 40 * time.Second
-	// turn keeps the members from all trying at once. That would be safe, but could take longer.
-	turn         = 3 * time.Second
-	retryRefused = 5 * time.Second
-)
+const observeEvery = 250 * time.Millisecond
 
 // RecoverUnattended returns when ctx ends.
 func (s *Server) RecoverUnattended(ctx context.Context) {
-	now := s.dialer.Machine.Now
-	stuckSince := now()
-	var notBefore time.Duration
-	var generation uint64
+	timer := recovery.NewTimer(s.dialer.Machine.Now())
 	var lastRefusal string
-	for machine.Sleep(ctx, time.Second/4) {
-		status := s.member.Status()
-		if status.Leader != "" || status.Generation != generation {
-			stuckSince = now()
-			generation = status.Generation
-		}
-		place, isMajority := placeAmongSurvivors(status)
-		ownTurn := time.Duration(place) * turn
-		stuckFor := now() - stuckSince - ownTurn
-		if !isMajority || stuckFor < leastStuck || now() < notBefore || !s.mayTry(ctx, stuckFor) {
+	for machine.Sleep(ctx, observeEvery) {
+		timer.Observe(s.dialer.Machine.Now(), s.member.Status())
+		if !timer.IsDue() || s.recoveries.Load() > 0 || !s.hasRoll(ctx) {
 			continue
 		}
-		askedAt := now()
-		survey, plan, err := s.planRecovery(ctx, admin.Recover{}, recovery.Orders{Unattended: true})
-		// Machines that have lost their power make a survey take seconds, and two more are to come.
-		spare := plan.Wait - shortWait - 2*(now()-askedAt)
-		if err == nil && spare > 0 && stuckFor < mostStuck {
-			notBefore = now() + min(spare, mostStuck-stuckFor) + ownTurn
-			continue
-		}
-		if err == nil {
-			slog.Warn("recovering without the missing members, since the roll shows that this " +
-				"loses nothing")
-			_, err = s.carryOut(ctx, survey, plan)
-		}
+		err := s.tryUnattended(ctx, timer)
 		if err != nil && err.Error() != lastRefusal {
 			lastRefusal = err.Error()
 			slog.Warn("the group cannot recover by itself", "why", err)
 		}
-		notBefore = now() + retryRefused
 	}
 }
 
-// placeAmongSurvivors counts the members that this one hears and that come before it by name.
-func placeAmongSurvivors(status leadership.Status) (place int, isMajority bool) {
-	up := 0
-	for _, m := range status.Members {
-		if m.Name == status.Name {
-			place = up
-		}
-		if m.Up || m.Name == status.Name {
-			up++
-		}
+func (s *Server) tryUnattended(ctx context.Context, timer *recovery.Timer) (err error) {
+	var survey recovery.Survey
+	var plan recovery.Plan
+	surveying, abandon := context.WithCancel(ctx)
+	defer abandon()
+	took := s.observeDuring(timer, abandon, func() {
+		orders := recovery.Orders{Unattended: true}
+		survey, plan, err = s.planRecovery(surveying, admin.Recover{}, orders)
+	})
+	if surveying.Err() != nil {
+		return nil
 	}
-	return place, up > len(status.Members)/2
+	if err != nil {
+		timer.NoteRefusal()
+		return err
+	}
+	if s.recoveries.Load() > 0 || timer.PutsOff(plan, took) {
+		return nil
+	}
+	slog.Warn("recovering without the missing members, since the roll shows that this " +
+		"loses nothing")
+	s.observeDuring(timer, func() {}, func() { _, err = s.carryOut(ctx, survey, plan) })
+	if s.member.Status().Generation != plan.Generation {
+		timer.NoteRefusal()
+	}
+	return err
 }
 
-// mayTry says whether this member's log has a roll, and no other recovery may be under way.
-func (s *Server) mayTry(ctx context.Context, stuckFor time.Duration) bool {
+// observeDuring keeps the timer informed during slow work, and returns how long that took. It calls
+// ifNotDue whenever no recovery is due any more.
+func (s *Server) observeDuring(timer *recovery.Timer, ifNotDue, work func()) time.Duration {
+	now := s.dialer.Machine.Now
+	began := now()
+	working, done := context.WithCancel(context.Background())
+	go func() {
+		defer done()
+		work()
+	}()
+	for isWorking := true; isWorking; {
+		isWorking = machine.Sleep(working, observeEvery)
+		timer.Observe(now(), s.member.Status())
+		if !timer.IsDue() {
+			ifNotDue()
+		}
+	}
+	return now() - began
+}
+
+// hasRoll says whether this member's log has a roll.
+func (s *Server) hasRoll(ctx context.Context) bool {
 	info, err := s.member.RecoveryInfo(ctx)
 	if err != nil || info.Log.Empty() {
 		return false
 	}
-	last := info.Log.Last()
-	_, hasRoll := roll.LedgerIn(last.Records)
-	return hasRoll && (info.Status.Generation <= last.Generation || stuckFor >= afterPromise)
+	_, hasRoll := roll.LedgerIn(info.Log.Last().Records)
+	return hasRoll
 }
 
 // durably answers only once no recovery without an operator can undo what the handler has logged.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/port"
@@ -68,6 +69,10 @@ type Status struct {
 	KeptFromRelays int `json:"stock_clients_kept_from_relays,omitempty"`
 }
 
+func (s *Status) fence() leadership.Fence {
+	return leadership.Fence{Generation: s.Generation, Term: s.Term}
+}
+
 func (s *Status) certificateExpiry() trust.Expiry {
 	return trust.Expiry{At: s.CertificateExpires, Authority: s.ExpiresWithAuthority}
 }
@@ -112,6 +117,9 @@ func (ch *Checker) Overview(ctx context.Context) Overview {
 func (ch *Checker) sample(ctx context.Context) Overview {
 	o := Overview{Members: ch.askMembers(ctx)}
 	leader := o.findLeader()
+	var probing sync.WaitGroup
+	isExpected := o.expectsTimestamps()
+	probing.Go(func() { o.gotTimestamp = ch.getsTimestamp(ctx, isExpected) })
 	o.Network = ch.askSurvey(ctx, leader)
 	if leader != nil {
 		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
@@ -123,6 +131,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 			o.Census = nil
 		}
 	}
+	probing.Wait()
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
 	o.noteUnlabelled()

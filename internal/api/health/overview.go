@@ -58,6 +58,8 @@ type Overview struct {
 	// Census is nil if no leader could give one, and censusErr then says why.
 	Census    *Census `json:"census"`
 	censusErr error
+	// gotTimestamp says that the member that was asked could get one.
+	gotTimestamp bool
 }
 
 // Survives is how many further failures the cluster is known to survive with everything still
@@ -129,7 +131,7 @@ func (o *Overview) findLeader() (leader *Status) {
 		}
 		o.Term = max(o.Term, m.Status.Term)
 		o.Cluster = max(o.Cluster, m.Status.Cluster)
-		if m.Status.Leader == m.Name && (leader == nil || m.Status.Term > leader.Term) {
+		if m.Status.Leader == m.Name && (leader == nil || leader.fence().Before(m.Status.fence())) {
 			leader = m.Status
 		}
 	}
@@ -217,60 +219,6 @@ func survivesAny(voters []Member, losses, need int) bool {
 	})
 }
 
-// timestamps says whether timestamps are served. If no member that answered leads, one that did not
-// answer still may: the silent members may be a majority by themselves, or a member that answered
-// may still be following one of them. The result is then unknown, not unavailable.
-func (o *Overview) timestamps() availability.Availability {
-	if o.horizon() == leadership.AtHorizon {
-		return availability.Unavailable
-	}
-	if o.Leader != "" {
-		return availability.Served
-	}
-	mayRun := map[string]bool{}
-	for _, m := range o.Members {
-		if m.Status == nil && !m.stopped {
-			mayRun[m.Name] = true
-		}
-	}
-	followed := slices.ContainsFunc(o.Members, func(m Member) bool {
-		return m.Status != nil && (mayRun[m.Status.Leader] || o.mayFollowACopy(m.Status))
-	})
-	_, need := o.votes()
-	if followed || len(mayRun) >= need {
-		return availability.Unknown
-	}
-	if o.restsOnOneUnverifiedDisk() && (len(mayRun) > 0 || len(o.Members) == 1) {
-		return availability.Unknown
-	}
-	return availability.Unavailable
-}
-
-// mayFollowACopy says whether a member's leader may be another process than the one that answered
-// under that name. One with an unverified disk may be a clone that has taken over the leader's
-// address. One that has not heard of the follower's term may have been replaced by its copy.
-func (o *Overview) mayFollowACopy(follower *Status) bool {
-	fenceOf := func(s *Status) leadership.Fence {
-		return leadership.Fence{Generation: s.Generation, Term: s.Term}
-	}
-	return slices.ContainsFunc(o.Members, func(m Member) bool {
-		if m.Status == nil || m.Name != follower.Leader {
-			return false
-		}
-		isBehind := fenceOf(m.Status).Before(fenceOf(follower))
-		return isBehind || m.Status.DiskState != leadership.Verified
-	})
-}
-
-// restsOnOneUnverifiedDisk says whether only one member answered, and its disk may be old or empty.
-// Its list of members may then date from a smaller group, and lack the majority that is serving.
-func (o *Overview) restsOnOneUnverifiedDisk() bool {
-	answered := slices.DeleteFunc(slices.Clone(o.Members), func(m Member) bool {
-		return m.Status == nil
-	})
-	return len(answered) == 1 && answered[0].Status.DiskState != leadership.Verified
-}
-
 // keys says whether all keys are served. c is nil if there is no census.
 func (c *Census) keys() availability.Availability {
 	switch {
@@ -300,7 +248,7 @@ func (o *Overview) evaluate(now time.Time) {
 	}
 	o.Timestamps = o.timestamps()
 	o.Keys = o.Census.keys()
-	if o.Leader != "" {
+	if o.Leader != "" && o.gotTimestamp {
 		o.Survives.Members = o.spareMembers()
 	}
 	if c := o.Census; c != nil {
@@ -326,8 +274,10 @@ func (o *Overview) summary() string {
 	const allServed = "timestamps and all keys are served"
 	c := o.Census
 	switch {
-	case o.horizon() == leadership.AtHorizon:
+	case o.Timestamps == availability.Unavailable && o.Leader != "":
 		return "timestamps wait for the storage nodes; waiting loses no stored data"
+	case o.Timestamps == availability.Unknown && o.Leader != "":
+		return "the member that was asked got no timestamp; it is not known whether others do"
 	case o.Timestamps == availability.Unavailable:
 		return "no member leads, so timestamps and routes are refused; " +
 			"waiting loses no stored data"

@@ -36,6 +36,7 @@ func TestAGroupThatHasNotFormedIsToldOfRecover(t *testing.T) {
 			m.Status.Leader = ""
 			m.Status.Cluster = 0
 		}
+		o.gotTimestamp = false
 	})
 	if !strings.Contains(warning.Remedy, "meridian recover") {
 		t.Error(warning.Remedy)

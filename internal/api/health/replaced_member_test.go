@@ -12,6 +12,7 @@ import (
 func TestAReplacedMemberDoesNotSayThatTimestampsAreRefused(t *testing.T) {
 	othersFollow := func(leader string) availability.Availability {
 		o := healthyOverview()
+		o.gotTimestamp = false
 		o.Census = nil
 		o.Members[0].Status.Leader = ""
 		for _, m := range o.Members[1:] {

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
@@ -11,21 +12,26 @@ const rollRemedy = "start the storage nodes, and let the members reach them; if 
 	"`meridian restore` or `recover`, stop these members, and use that one's, or run it again; " +
 	"if the members' disks were put back, take a backup, stop the members, and restore it"
 
-// horizon is the leader's word, and is empty if there is no leader.
-func (o *Overview) horizon() leadership.HorizonState {
+// leaderStatus is zero if there is no leader.
+func (o *Overview) leaderStatus() Status {
 	for _, m := range o.Members {
 		if m.Name == o.Leader && m.Status != nil {
-			return m.Status.Horizon
+			return *m.Status
 		}
 	}
-	return ""
+	return Status{}
 }
 
-func horizonReached(o *Overview, _ time.Time) string {
-	if o.horizon() != leadership.AtHorizon {
-		return ""
+func (o *Overview) horizon() leadership.HorizonState { return o.leaderStatus().Horizon }
+
+// horizonReached makes a check for the given state of timestamps.
+func horizonReached(timestamps availability.Availability, text string) check {
+	return func(o *Overview, _ time.Time) string {
+		if o.horizon() != leadership.AtHorizon || o.Timestamps != timestamps {
+			return ""
+		}
+		return text
 	}
-	return "timestamps have stopped, because too few storage nodes have stored the latest roll"
 }
 
 func inReserve(o *Overview, _ time.Time) string {

@@ -73,6 +73,8 @@ type Group struct {
 	Cluster func() uint64
 	// Leads says whether this process is the leader.
 	Leads func() bool
+	// Relays counts the cluster's relays. It may be nil.
+	Relays func() int
 }
 
 // Forwarder passes calls to the leader, directly or through a member that can reach it. A member
@@ -104,6 +106,7 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f := &Forwarder{dialer: dialer, group: group, conns: map[connKey]*grpc.ClientConn{}}
 	f.choice = newConnChoice(dialer.Identity.Self())
 	f.paths.members = group.Members
+	f.paths.relays = group.Relays
 	f.paths.probe = f.probe
 	f.paths.turnstile = workgate.NewTurnstile()
 	f.http = dialer.HTTP()

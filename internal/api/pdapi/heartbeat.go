@@ -91,7 +91,7 @@ func (p *Placement) receiveReports(
 		_, digest, err := pdext.DigestOf(message)
 		if !isPack || digest != nil || err != nil {
 			ahead.now(func() { takeReports(l, session, message) })
-		} else if packedBytes > 0 || pdext.SerialOf(message) != 0 {
+		} else if packedBytes > 0 || pdext.SerialOf(message) != 0 || pdext.HasItems(message) {
 			// Any other field means nothing in a pack, and could take more memory than its size.
 			pack := &pdpb.RegionHeartbeatRequest{
 				Header: message.Header, XXX_unrecognized: message.XXX_unrecognized,
@@ -116,8 +116,16 @@ func takeReports(
 	if isFresh && pdext.IsUnchecked(message.Header) {
 		needsChecks = !session.TakesUnchecked()
 	}
-	if digest != nil && known == l.Fence() && !needsChecks {
+	mayConfirm := known == l.Fence() && !needsChecks
+	if digest != nil && mayConfirm {
 		err = session.ConfirmDigest(node, digest)
+	}
+	if err != nil {
+		session.Reject(0, err)
+	}
+	node, items, err := pdext.ItemsOf(message)
+	if items != nil && mayConfirm {
+		err = session.ConfirmItems(node, items)
 	}
 	if err != nil {
 		session.Reject(0, err)
@@ -167,6 +175,10 @@ func sendMessages(
 		}
 		if message.Differing != nil {
 			pdext.SetDiffering(out, *message.Differing)
+			pdext.InviteItems(out)
+		}
+		if message.Unconfirmed != nil {
+			pdext.SetUnconfirmed(out, *message.Unconfirmed)
 		}
 		if message.DemandsChecks {
 			pdext.DemandChecks(out)

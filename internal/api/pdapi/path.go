@@ -27,6 +27,10 @@ const (
 	raceInterval = 10 * time.Millisecond
 	// maxRaceGap bounds how long slow answers can put the next race off.
 	maxRaceGap = 250 * time.Millisecond
+	// Where a round trip exceeds raceInterval, every call is late, so all relays would race all the
+	// time. They share 100 races a second while their paths answer, and 1,000 while those do not.
+	answeredGapPerRelay = 10 * time.Millisecond
+	raceGapPerRelay     = time.Millisecond
 	// raceTimeout is how long a member has to answer in a race.
 	raceTimeout = time.Second
 	// switchMargin is how much faster another path must be to replace the current one. It is
@@ -76,6 +80,8 @@ type path struct {
 type pathFinder struct {
 	members func() []string
 	probe   func(ctx context.Context, addr string) (probeResult, error)
+	// relays counts the processes with which races are shared. It may be nil.
+	relays func() int
 	// turnstile spreads out the calls that a change of path wakes together.
 	turnstile *workgate.Turnstile
 
@@ -142,7 +148,9 @@ func (f *pathFinder) attempt(
 	defer context.AfterFunc(ends, cancel)()
 	late := time.AfterFunc(raceInterval, func() {
 		for ctx.Err() == nil {
-			f.race()
+			if !f.hasJustAnswered() {
+				f.race()
+			}
 			if f.silentFor(began) > maxPathWait {
 				cancel()
 			}
@@ -151,6 +159,21 @@ func (f *pathFinder) attempt(
 	})
 	defer late.Stop()
 	return call(ctx)
+}
+
+// hasJustAnswered says that a late call is no reason to doubt the current path.
+func (f *pathFinder) hasJustAnswered() bool {
+	gap := min(f.sharedGap(answeredGapPerRelay), 2*maxRaceGap)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.answeredRaceAt) < gap
+}
+
+func (f *pathFinder) sharedGap(perRelay time.Duration) time.Duration {
+	if f.relays == nil {
+		return 0
+	}
+	return time.Duration(f.relays()) * perRelay
 }
 
 // racePause grows with a call's age, so that a long outage or a long scan costs few races.
@@ -204,10 +227,11 @@ func (f *pathFinder) await(
 // answers. Where even the best path is slow, every call is late, and races must not add to that
 // load. So about two are under way at a time.
 func (f *pathFinder) race() {
+	shared := f.sharedGap(raceGapPerRelay)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	began := time.Now()
-	if began.Sub(f.racedAt) < min(max(raceInterval, f.roundTrip)/2, maxRaceGap) {
+	if began.Sub(f.racedAt) < min(max(raceInterval/2, f.roundTrip/2, shared), maxRaceGap) {
 		return
 	}
 	f.racedAt = began

@@ -45,7 +45,9 @@ func GroupOfRelay(d *frontend.Frontend, seeds []string) Group {
 		return addrs
 	}
 	never := func() bool { return false }
-	return Group{Members: members, Leader: d.Leader, Cluster: d.Cluster, Leads: never}
+	return Group{
+		Members: members, Leader: d.Leader, Cluster: d.Cluster, Leads: never, Relays: d.Relays,
+	}
 }
 
 // Server returns the relay's gRPC server.

@@ -120,7 +120,7 @@ func answerFrames(source RouteSource, sessions Sessions, request []byte) (answer
 	lookups := make([]forwardedLookup, len(frames))
 	for i, keys := range frames {
 		if sessions != nil {
-			_, keys, _ = fastlane.SplitTicket(keys) // A frame without a ticket gets no tag below.
+			_, keys = fastlane.SplitTicket(keys) // A frame without a ticket gets no tag below.
 		}
 		lookups[i] = forwardedLookup{keys: keys, answering: &answering}
 		source.LookUp(&lookups[i])
@@ -141,8 +141,12 @@ func answerFrames(source RouteSource, sessions Sessions, request []byte) (answer
 // withTag lets the gateway that sent a frame check its answer. The answer is a failure instead if
 // the ticket names no session here, as when the gateway takes another member for the leader.
 func (find Sessions) withTag(frame, answer []byte) []byte {
-	id, _, hasTicket := fastlane.SplitTicket(frame)
-	if session := find(id); hasTicket && session != nil {
+	ids, _ := fastlane.SplitTicket(frame)
+	for _, id := range ids {
+		session := find(id)
+		if session == nil {
+			continue
+		}
 		routesAt := len(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
 		outcome := answer[routesAt-1]
 		if tag, err := session.LookupTag(frame, outcome, answer[routesAt:]); err == nil {

@@ -54,7 +54,10 @@ func GroupOfMember(m *member.Member) Group {
 		return err == nil
 	}
 	leader := func() string { return m.Status().LeaderAddr }
-	return Group{Members: m.Addrs, Leader: leader, Cluster: m.ClusterID, Leads: leads}
+	return Group{
+		Members: m.Addrs, Leader: leader, Cluster: m.ClusterID, Leads: leads,
+		Relays: m.Frontend().Relays,
+	}
 }
 
 // Register adds the PD, etcd, health and reflection services to a gRPC server, which must have been

@@ -17,7 +17,11 @@ func (n *Node) ObserveBacklog(hasBacklog bool) { n.hasBacklog = hasBacklog }
 
 // leastPatience is how late the leader may be, whatever the other rules say.
 func (n *Node) leastPatience() time.Duration {
-	if p := n.peer(n.election.leader); p != nil && p.last.HasBacklog && n.state.Era.IsOpen {
+	p := n.peer(n.election.leader)
+	if n.isCongested(p) && p.last.LeaderMillis != 0 && n.needsCongestedVoters() {
+		return congestedPatience
+	}
+	if p != nil && p.last.HasBacklog && n.state.Era.IsOpen {
 		return backlogPatience
 	}
 	return 0

@@ -151,6 +151,8 @@ func (n *Node) floorAsLastResort(willing []*peer) {
 	switch {
 	case n.termIsFloor() && n.state.IndexTerm < uint64(n.state.ClockMillis):
 		wait = 0 // Another candidate has waited, and the next leader will take floors anyway.
+	case n.awaitsCongestedVoters():
+		wait = congestedPatience
 	case n.ceilingClock(millis) < millis:
 		wait = reserveWait
 	case len(up) > len(willing) || len(up) == len(n.otherVoters()):

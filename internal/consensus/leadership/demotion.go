@@ -18,7 +18,7 @@ import (
 
 const (
 	// demoteAfter is how long a voter is silent before the other two take its vote away. It
-	// outlasts an ordinary restart, and leaves slack below the 15 s that docs/promises.md gives.
+	// outlasts an ordinary restart.
 	demoteAfter = 10 * time.Second
 	// A member that has said that it is stopping is expected back, and keeps its vote for longer.
 	demoteStoppedAfter = 5 * time.Minute

@@ -238,7 +238,7 @@ func (n *Node) Tick(t Time) {
 		}
 		n.raiseLimit()
 		if n.leading != nil {
-			n.raft.Tick() // Followers are never ticked: election.go keeps their timers.
+			n.tickRaft() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()
 			n.judgeClocks()
 		}
@@ -335,7 +335,15 @@ func (n *Node) Ready() Ready {
 // State is what the entries that this member has applied add up to.
 func (n *Node) State() State { return n.state }
 
-func (n *Node) majority() int { return majorityOf(len(n.state.Members.Voters())) }
+func (n *Node) majority() int {
+	voters := 0
+	for i := range n.state.Members {
+		if !n.state.Members[i].Learner {
+			voters++
+		}
+	}
+	return majorityOf(voters)
+}
 
 func (n *Node) jitter(upTo time.Duration) time.Duration {
 	return time.Duration(n.random.Int64N(int64(upTo)))

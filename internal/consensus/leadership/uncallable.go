@@ -34,7 +34,7 @@ func (n *Node) isUncallable() bool {
 	if !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.last.CallsFail }) {
 		return false // This runs for every message, so the usual case is kept cheap.
 	}
-	if n.hasBacklog {
+	if n.hasBacklog || n.needsCongestedVoters() {
 		return false // The calls wait behind a crowd, which would follow the lead.
 	}
 	heard := 0

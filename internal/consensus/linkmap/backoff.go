@@ -5,7 +5,7 @@ package linkmap
 // sick machine is still slower than its successor, and any other is well at once.
 //
 // So each handover for slowness raises a backoff, which every member keeps through elections and
-// quiet times. The rise is taken back only if the old leader stays slow.
+// quiet times. The rise is taken back only if the old leader stays slow, or stays the leader.
 
 import "time"
 
@@ -81,6 +81,9 @@ func (m *Map) watchProbation(now, step time.Duration, leader Member) {
 	p := &m.judge.probation
 	watched, isListed := m.group.Members.named(p.member)
 	age := now - p.since
+	if isListed && age > probationEnd && m.history.changedAt < p.since && watched == leader {
+		m.judge.takeRiseBack(now) // The handover has failed, so it has shown nothing.
+	}
 	if !isListed || watched == leader || age < probationStart || age > probationEnd {
 		return
 	}
@@ -91,7 +94,11 @@ func (m *Map) watchProbation(now, step time.Duration, leader Member) {
 		p.sickFor += step
 	}
 	if p.sickFor >= sickEvidence {
-		m.judge.setBackoff(now, p.before)
-		*p = probation{}
+		m.judge.takeRiseBack(now)
 	}
+}
+
+func (j *judge) takeRiseBack(now time.Duration) {
+	j.setBackoff(now, j.probation.before)
+	j.probation = probation{}
 }

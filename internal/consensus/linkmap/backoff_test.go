@@ -80,6 +80,20 @@ func TestOneSickLeaderAfterAnotherGoesAtOnce(t *testing.T) {
 	}
 }
 
+func TestAHandoverThatFailsRaisesNoBackoff(t *testing.T) {
+	var m Map
+	group := Group{Self: "a", Leader: "a", Members: Members{{Name: "a"}, {Name: "b"}}}
+	m.Observe(0, group)
+	before := m.judge.backoff(0)
+	failing := Handover{To: "b", Slow: "a", Automatic: true, Backoff: before.raised(20 * ms)}
+	m.Announce(time.Minute, failing)
+	now := time.Minute + probationEnd + BusyEvery
+	m.Review(now)
+	if after := m.judge.backoff(now); after != before {
+		t.Errorf("the backoff is %+v, and %+v was expected", after, before)
+	}
+}
+
 func TestASmallGainMovesNoLeaderThatIsSettlingOrHasLittleLoad(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*world){
@@ -103,7 +117,7 @@ func TestEachLapseInTheBackoffIsCaught(t *testing.T) {
 			mutant.Edit{File: "internal/consensus/linkmap/" + file, Old: old, New: edited})
 	}
 	caught("TestLeadershipStaysThough", "backoff.go", "j.setBackoff(now, handover.Backoff)", "")
-	caught("TestOneSickLeader", "backoff.go", "m.judge.setBackoff(now, p.before)", "")
+	caught("TestOneSickLeader", "backoff.go", "j.setBackoff(now, j.probation.before)", "")
 	caught("TestASmallGain", "backoff.go", "if m.group.IsSettling {", "if false {")
 	caught("TestASmallGain", "judge.go", "if load < busyLoad {", "if false {")
 	caught("TestAFaultyLeader", "judge.go", "isUrgent := isCutOff ||", "_ = isCutOff; isUrgent :=")

@@ -3,8 +3,8 @@
 //
 // One goroutine, the loop, owns the Node. It feeds it events, and after each carries out the Node's
 // Ready. The loop never waits for a disk or a peer: a second goroutine writes the log (disk.go),
-// and each peer has a goroutine that sends to it (peers.go). After each event the loop publishes an
-// immutable view of the Node, which other goroutines read without a lock. Frontends answer polls
+// and each peer has a goroutine that sends to it (outbox.go). After each event the loop publishes
+// an immutable view of the Node, which other goroutines read without a lock. Frontends answer polls
 // from that view, so a timestamp never passes through the loop.
 //
 // The rest of the leader, such as placement, acts through a [Term], which stops working when the
@@ -73,6 +73,8 @@ type Member struct {
 	frontend *frontend.Frontend
 	disk     *disk
 
+	// parcels has those that are not in use. See Deliver.
+	parcels chan *parcel
 	// events are run by the member's loop. Only the loop touches the fields from node to seen.
 	events   chan func(leadership.Time)
 	node     *leadership.Node
@@ -83,7 +85,8 @@ type Member struct {
 	writes          chan *leadership.Write
 	// seen has the serial numbers of recent messages, so that the second copy of a message can be
 	// dropped.
-	seen map[series]*fastlane.ReplayWindow
+	seen   map[series]*fastlane.ReplayWindow
+	pieces pieceJoiner
 	// overdue wakes the loop when the frontend's polls are unanswered.
 	overdue chan struct{}
 
@@ -115,6 +118,7 @@ type published struct {
 func Start(config Config) (_ *Member, err error) {
 	m := &Member{
 		config:          config,
+		parcels:         make(chan *parcel, keptParcels),
 		events:          make(chan func(leadership.Time), 1024),
 		writes:          make(chan *leadership.Write, 1),
 		outboxes:        map[string]*outbox{},

@@ -68,10 +68,15 @@ func (m *Member) AwaitTerm(ctx context.Context) (term *Term, err error) {
 // Handover gives leadership to a member, or to the best one if the name is empty, and waits until
 // that one serves.
 func (m *Member) Handover(ctx context.Context, to string) error {
+	return m.HandOverBecause(ctx, to, "an operator asked for a handover")
+}
+
+// HandOverBecause is Handover, with the reason that `meridian status` will give.
+func (m *Member) HandOverBecause(ctx context.Context, to, reason string) error {
 	if status := m.Status(); to == status.Name && to == status.Leader {
 		return nil
 	}
-	m.announce(to, "an operator asked for a handover")
+	m.announce(to, reason)
 	return m.handOver(ctx, to)
 }
 

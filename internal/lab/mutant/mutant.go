@@ -74,6 +74,18 @@ func (m Mutant) CaughtBy(t testing.TB, pkg, run string) {
 	Caught(t, pkg, run, m.Says, Edit{File: m.File, Old: m.Old, New: m.New})
 }
 
+// EachCaught runs a parallel subtest for each mutant of the package in dir. A mutant's key is the
+// beginning of the name of the test that must catch it, and its File is relative to dir.
+func EachCaught(t *testing.T, dir string, mutants map[string]Mutant) {
+	for test, m := range mutants {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			m.File = filepath.Join(dir, m.File)
+			m.CaughtBy(t, "./"+dir, "^"+test)
+		})
+	}
+}
+
 // Caught runs the tests of pkg (such as ./internal/tso/oracle) that match the pattern run, with the
 // edits. One of them must fail with words that match the regular expression says, since a failure
 // for any other reason shows nothing about the safeguard. run must not match the calling test.

@@ -143,6 +143,13 @@ func (c *Cluster) SplitAt(position []byte) {
 	c.splitAt(position)
 }
 
+// MarkRebuilt gives the range that holds position the watermark of `meridian range recover`.
+func (c *Cluster) MarkRebuilt(position []byte, at uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ranges[c.indexOf(position)].Rebuilt = at
+}
+
 func (c *Cluster) splitAt(position []byte) {
 	i := c.indexOf(position)
 	if left := c.ranges[i]; !bytes.Equal(left.Start, position) {

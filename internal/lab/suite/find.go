@@ -52,6 +52,7 @@ func (k kind) String() string {
 // of the same directory. A test that this misjudges still runs, in the other target.
 var kindOfCall = map[string]kind{
 	"mutant.Caught":     mutants,
+	"mutant.EachCaught": mutants,
 	"mutant.TestBinary": mutants,
 	"mutant.Overlay":    mutants,
 	"CaughtBy":          mutants,

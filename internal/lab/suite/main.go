@@ -29,6 +29,7 @@ var (
 	only   = flag.String("run", "", "run only the tests whose DIRECTORY/NAME matches this pattern")
 	cores  = flag.Int("cores", runtime.NumCPU(), "how many cores to fill")
 	list   = flag.Bool("list", false, "print each test with its kind, and run none")
+	race   = flag.Bool("race", false, "use the race detector, and leave out the simulators")
 	record = flag.Bool("record", false, "save what the tests took in "+timingsFile)
 )
 
@@ -68,6 +69,9 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 	jobs := slices.DeleteFunc(plan(tests, chosen, took, *cores), func(j job) bool {
 		return !pattern.MatchString(j.String())
 	})
+	if *race {
+		jobs = forRaceDetector(jobs)
+	}
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("no test of the target %s matches %q", chosen, *only)
 	}
@@ -83,7 +87,7 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	r := &runner{dir: dir, cores: *cores, out: os.Stdout}
+	r := &runner{dir: dir, cores: *cores, detectsRaces: *race, out: os.Stdout}
 	began := time.Now()
 	if err := r.build(ctx, jobs); err != nil {
 		return nil, err

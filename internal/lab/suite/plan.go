@@ -29,7 +29,8 @@ func (t test) target() target {
 type job struct {
 	test
 	// quotesOnly checks that the test's mutants still apply, and builds none.
-	quotesOnly bool
+	quotesOnly   bool
+	detectsRaces bool
 	// wall and cores are how long it is expected to run, and how many cores it needs meanwhile.
 	wall  time.Duration
 	cores float64
@@ -87,6 +88,19 @@ func estimate(t test, took timings, cores int) job {
 		j.cores = max(j.cores, quietCores)
 	}
 	return j
+}
+
+// forRaceDetector leaves out the jobs in which it can find nothing: a simulation has one thread,
+// and quotes run no code. The others get twice the cores, since it slows them down.
+func forRaceDetector(jobs []job) (kept []job) {
+	for _, j := range jobs {
+		if j.kind != simulator && !j.quotesOnly {
+			j.cores *= 2
+			j.detectsRaces = true
+			kept = append(kept, j)
+		}
+	}
+	return kept
 }
 
 // isQuiet says that the job runs when all others have ended.

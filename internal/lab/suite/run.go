@@ -24,8 +24,9 @@ import (
 // runner builds and runs jobs, and prints each outcome at once.
 type runner struct {
 	// dir holds the binaries, and each running test's output.
-	dir   string
-	cores int
+	dir          string
+	cores        int
+	detectsRaces bool
 
 	mu       sync.Mutex // guards the fields below
 	out      io.Writer
@@ -55,13 +56,18 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 	goIn := func(dir string, args ...string) error {
 		cmd := exec.CommandContext(ctx, "go", args...)
 		cmd.Dir = dir
+		// A module that gateways import is tested with the versions that its own go.mod requires.
+		if top, _, _ := strings.Cut(dir, "/"); top == "client" || top == "stockclient" {
+			cmd.Env = append(cmd.Environ(), "GOWORK=off")
+		}
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("building in %s: %w\n%s", dir, err, output)
 		}
 		return nil
 	}
+	race := fmt.Sprint("-race=", r.detectsRaces)
 	// With an empty cache, the commands below would each compile the same dependencies.
-	if err := goIn(".", "build", "./..."); err != nil {
+	if err := goIn(".", "build", race, "./..."); err != nil {
 		return err
 	}
 	var builds errgroup.Group
@@ -71,7 +77,8 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 		if !isBuilt[j.dir] {
 			isBuilt[j.dir] = true
 			builds.Go(func() error {
-				return goIn(j.dir, "test", "-c", "-vet=off", "-ldflags=-w", "-o", r.binary(j.dir))
+				return goIn(j.dir,
+					"test", "-c", race, "-vet=off", "-ldflags=-w", "-o", r.binary(j.dir))
 			})
 		}
 	}
@@ -160,6 +167,9 @@ func judge(j job, output string, err error) verdict {
 
 func (j job) command() string {
 	command := fmt.Sprintf("go -C %s test -count=1 -v -run '^%s$'", j.dir, j.name)
+	if j.detectsRaces {
+		command += " -race"
+	}
 	if j.quotesOnly {
 		return mutant.QuotesOnlyVariable + "=1 " + command
 	}

@@ -41,7 +41,8 @@ func TestEveryTestIsRunByExactlyOneTarget(t *testing.T) {
 		}
 		source, err := fs.ReadFile(tree, name)
 		if tag := buildTag.FindSubmatch(source); tag != nil {
-			if !regexp.MustCompile(`test .*-(tags )?` + string(tag[1])).Match(makefile) {
+			setsTag := regexp.MustCompile(`(test|SUITE\)) .*-(tags )?` + string(tag[1]))
+			if !setsTag.Match(makefile) {
 				t.Errorf("%s needs the build tag %s, which no target of make sets", name, tag[1])
 			}
 			return nil

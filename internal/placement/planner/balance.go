@@ -192,7 +192,7 @@ func (p *Planner) emptierNode(
 // lead of those where that brings two nodes closer to the mean.
 func (p *Planner) balanceLeaders() {
 	band := p.leaderBand()
-	for _, n := range p.nodes.all {
+	for n := range p.walkNodes(&p.nextLeaders) {
 		if !p.mayGoOn() {
 			return
 		}

@@ -33,6 +33,8 @@ type Progress struct {
 	Blocked int `json:"blocked"`
 	// Misplaced ranges break their rule, or are on a draining node.
 	Misplaced int `json:"misplaced"`
+	// Reviewing says that Misplaced may be too low, since the rules or a node have just changed.
+	Reviewing bool `json:"reviewing,omitempty"`
 	// Misled ranges have yet to pass their lead to a node that their rule prefers.
 	Misled int `json:"misled"`
 	Moves  int `json:"moves"`
@@ -63,17 +65,15 @@ func (c *counts) add(t *task, times int) {
 	cause := t.need.Reason.Cause
 	hold := t.need.hold.Cause
 	degraded := t.voters.spare() >= 0 &&
-		(t.voters.live < t.voters.voters || cause == TooFewReplicas)
+		(t.voters.live < t.voters.voters || cause == TooFewReplicas || t.breaches.lacksVoters)
 	copying := t.needsCopy()
 	count(&c.NoMajority, t.voters.spare() < 0)
 	count(&c.Degraded, degraded)
 	count(&c.Exposed, degraded && t.voters.spare() == 0)
 	count(&c.Waiting, hold.waits() || hold == InMaintenance || hold == ZoneSilent)
 	count(&c.Blocked, hold == NoTarget)
-	misplaced := cause == WrongLabels || cause == Crowded || cause == Draining ||
-		cause == TooManyReplicas || cause == RuleBoundary || cause == WrongZone
-	count(&c.Misplaced, misplaced)
-	count(&c.Misled, cause == LeaderBarred || cause == LeaderZone || hold == LeaderUnready)
+	count(&c.Misplaced, t.need.showsMisplaced() || t.breaches.isMisplaced)
+	count(&c.Misled, t.need.showsMisled() || t.breaches.isMisled)
 	count(&c.Moves, t.move != nil)
 	count(&c.Stalled, t.stalled && (t.need.Kind != "" || hold == Stuck))
 	count(&c.pendingCopies, (copying && t.move == nil && hold == "") || hold.waits())
@@ -82,9 +82,10 @@ func (c *counts) add(t *task, times int) {
 	}
 }
 
-// Progress takes constant time.
+// Progress visits no range.
 func (p *Planner) Progress() Progress {
 	progress := p.tasks.counts.Progress
+	progress.Reviewing = p.isReviewingRules() || p.awaitsScan()
 	progress.Copies = p.budgets.cluster.copies
 	progress.BytesPerS = p.budgets.cluster.reserved.BytesPerS
 	progress.BytesInFlight = p.budgets.cluster.reserved.BytesInFlight

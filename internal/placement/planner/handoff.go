@@ -41,6 +41,11 @@ type Handoff struct {
 	// Waiting lists ranges that need something although all their replicas are healthy. The range
 	// map would not pass those on when a digest confirms them.
 	Waiting []rangemap.RangeID `json:"waiting,omitempty"`
+	// ReviewedRules is the digest of the rules under which every range has been reviewed, or is
+	// reviewUnderWay. Release 0.1.1 leaves it 0.
+	ReviewedRules uint64 `json:"reviewed_rules,omitempty"`
+	// ReviewedLabels is the labelsDigest as of the last survey.
+	ReviewedLabels uint64 `json:"reviewed_labels,omitempty"`
 }
 
 // NodeHandoff has a node's timers and its throttle.
@@ -131,6 +136,8 @@ func (p *Planner) Handoff() Handoff {
 		ScanKey:           slices.Clone(s.scanKey),
 	}
 	h.Throttle = p.throttle.handOver()
+	h.ReviewedRules = p.reviewedRules()
+	h.ReviewedLabels = p.surveyedLabels
 	if !p.ranges.AllFresh() {
 		h.IncompleteFor = s.waitedBefore + p.now - p.ranges.TermStart()
 	}
@@ -207,6 +214,10 @@ func (p *Planner) Inherit(h Handoff, age time.Duration) {
 	s := &p.takeover
 	s.waitedBefore = h.IncompleteFor
 	s.scanKey = h.ScanKey
+	if h.ReviewedRules != 0 && h.ReviewedRules != p.policy.Rules.digest() {
+		p.nodes.reviewUnderNewRules()
+	}
+	s.hasComparedAll = h.ReviewedRules != 0 && h.ReviewedLabels == p.labelsDigest()
 	p.throttle.throttle = h.Throttle.inherit()
 	p.nodes.mostlySilentUntil = max(madeAt-h.SinceMostlySilent, longAgo)
 	p.inheritZones(h.SinceZoneSilent, madeAt)

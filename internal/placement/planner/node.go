@@ -56,6 +56,8 @@ type node struct {
 	// sharesReview means that every node's ranges are being reviewed. Each range is then left to
 	// the node of its first replica.
 	sharesReview bool
+	// mayBreakRules means that the review follows a change of the rules, its labels or its state.
+	mayBreakRules bool
 
 	// meanLoad is what its load is compared with. See surveyMeanLoads.
 	meanLoad float64
@@ -221,6 +223,7 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 	// A node's first heartbeat of the term changes nothing for its ranges, if all is well.
 	firstHeartbeat := oldTrouble == Unheard && n.fit()
 	if relabelled || n.surveyedState != n.State || (troubleChanged && !firstHeartbeat) {
+		n.mayBreakRules = n.mayBreakRules || relabelled || n.State == rangemap.Draining
 		n.surveyedState = n.State
 		n.unreviewed = n.Totals.Replicas
 		n.sharesReview = false

@@ -1,5 +1,7 @@
 package planner
 
+import "iter"
+
 // A round's work is bounded, but after the loss of a zone it still takes tens of milliseconds, and
 // heartbeats and reports need the same lock. So the caller may interrupt it at the places that call
 // mayPause. No Range or task is held across such a call, since anything can change during it.
@@ -10,6 +12,8 @@ package planner
 const (
 	slicesForReviews = 3
 	slicesForCopies  = 3
+	// slicesForWalk is for each walk over the nodes that starts transfers or removals.
+	slicesForWalk = 2
 )
 
 // A Pacer divides a round into slices.
@@ -45,6 +49,25 @@ func (p *Planner) slicesUsed() int {
 func (p *Planner) hasTime(slices int) bool {
 	p.wasCutShort = p.wasCutShort || p.slicesUsed() >= slices
 	return p.slicesUsed() < slices
+}
+
+// walkNodes yields each node once, or as many as there is time for. next is where it begins, and is
+// set to where it stopped, so that every node has its turn.
+func (p *Planner) walkNodes(next *int) iter.Seq[*node] {
+	return func(yield func(*node) bool) {
+		nodes := p.nodes.all
+		lastSlice := p.slicesUsed() + slicesForWalk
+		for i := range nodes {
+			at := (*next + i) % len(nodes)
+			if !p.hasTime(lastSlice) {
+				*next = at
+				return
+			}
+			if !yield(nodes[at]) {
+				return
+			}
+		}
+	}
 }
 
 // WasCutShort says that the last round ran out of time, so that the next should follow soon.

@@ -244,3 +244,23 @@ func TestARoundBesideADeadZoneIsShortAndLeavesNothingOut(t *testing.T) {
 		t.Errorf("%d ranges are degraded, after %d rounds were cut short", degraded, cutShort)
 	}
 }
+
+func TestWalksThatAreCutShortGiveEveryNodeItsTurn(t *testing.T) {
+	const nodes = 9
+	z := newZones(t, nodes, 30, "")
+	z.Plan(z.clock)
+	turns := map[*node]int{}
+	next := 0
+	for range nodes {
+		z.pacer = new(sliceCounter)
+		for n := range z.walkNodes(&next) {
+			turns[n]++
+			z.mayPause()
+		}
+	}
+	for _, n := range z.Planner.nodes.all {
+		if turns[n] != slicesForWalk {
+			t.Errorf("node %d had %d turns", n.ID, turns[n])
+		}
+	}
+}

@@ -104,6 +104,10 @@ type Planner struct {
 	pacer Pacer
 	// wasCutShort says that the latest round left work undone.
 	wasCutShort bool
+	// surveyedLabels is the labelsDigest as of the last survey.
+	surveyedLabels uint64
+	// These say where each walk over the nodes begins. See walkNodes.
+	nextLight, nextBacklog, nextLeaders int
 }
 
 // New returns the planner for a term that the range map has just begun. The policy must have passed
@@ -142,7 +146,9 @@ func (p *Planner) SetPolicy(policy Policy) {
 	p.tasks.wakeParked(p.now)
 	sizesChanged := old.Settings.SplitBytes != policy.Settings.SplitBytes ||
 		old.Settings.MergeBytes != policy.Settings.MergeBytes
-	if sizesChanged || !reflect.DeepEqual(old.Rules, policy.Rules) {
+	if !reflect.DeepEqual(old.Rules, policy.Rules) {
+		p.nodes.reviewUnderNewRules()
+	} else if sizesChanged {
 		p.nodes.reviewAllRanges()
 	}
 }
@@ -206,6 +212,7 @@ func (p *Planner) survey() {
 }
 
 func (p *Planner) surveyNodes() {
+	p.surveyedLabels = p.labelsDigest()
 	if p.nodes.survey(p.ranges, p.now, p.policy.Settings.RepairWait) {
 		// A range that was on hold may have a target now, or may no longer need one.
 		p.surveyRules()
@@ -265,6 +272,7 @@ func (p *Planner) reviewChangedNodes() {
 				n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
 			}
 		}
+		n.mayBreakRules = n.mayBreakRules && n.unreviewed > 0
 	}
 }
 

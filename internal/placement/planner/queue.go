@@ -81,6 +81,7 @@ func (p *Planner) review(id rangemap.RangeID, reported bool) {
 func (p *Planner) enqueue(r *rangemap.Range, t *task) {
 	t.queuedAt = p.now
 	t.voters = p.countVoters(r)
+	t.breaches = p.breachesOf(r, t)
 	t.bytes = r.Bytes
 	t.priority = slices.Index(priorityOrder, t.need.Reason.Cause)
 	switch {
@@ -104,21 +105,16 @@ func (p *Planner) mayServe(t *task) bool { return !p.policy.Paused || t.request 
 
 // serveQueues begins as many of the queued moves as the budgets allow.
 func (p *Planner) serveQueues() {
-	var sources []*node
-	for _, n := range p.nodes.all {
+	for n := range p.walkNodes(&p.nextLight) {
 		for tries := 0; tries < maxLightMoves && n.lightMoves < maxLightMoves; tries++ {
 			t, ok := n.lightQueue.Min()
 			if !ok || !p.mayServe(t) || !n.mayStartLight(t) || !p.serve(t) {
 				break
 			}
 		}
-		if p.maySend(n) {
-			sources = append(sources, n)
-		}
-		if p.mayPause() {
-			sources = p.ableToSend(sources)
-		}
+		p.mayPause()
 	}
+	sources := p.ableToSend(slices.Clone(p.nodes.all))
 	lastSlice := p.slicesUsed() + slicesForCopies
 	// Copies compete for shared budgets, so they are started in order of urgency across all nodes.
 	for searches := 0; len(sources) > 0 && searches < maxSearches; {
@@ -149,7 +145,7 @@ func (p *Planner) ableToSend(sources []*node) []*node {
 // Only a leader sends a copy, so a repair would otherwise last as long as the longest queue, while
 // the nodes of the other surviving replicas were idle.
 func (p *Planner) shareBacklogs() {
-	for _, n := range p.nodes.all {
+	for n := range p.walkNodes(&p.nextBacklog) {
 		if !p.mayGoOn() {
 			return
 		}

@@ -15,7 +15,10 @@ type Settings struct {
 	// RackWait is the wait when most of a rack is silent, unless RepairWait is longer. That is more
 	// often a failed switch than lost disks.
 	RackWait time.Duration `json:"rack_wait_ns"`
-	// ZoneWait is the wait when a zone is silent. Zero waits for ever. See zone.go.
+	// ZoneWait is the wait when a zone is silent, after which its replicas are restored elsewhere
+	// with no operator. It is zero, which waits for ever, because a zone usually returns before all
+	// its data could be copied. Set it if the other zones have room for that data, and nobody may
+	// be there to decide. See zone.go and journal/dead-zone.md.
 	ZoneWait time.Duration `json:"zone_wait_ns,omitempty"`
 
 	// Source and Target bound what one node sends and receives. Rack bounds each

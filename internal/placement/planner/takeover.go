@@ -35,6 +35,8 @@ const (
 	// The scan reviews scanStride ranges every scanEvery, so 640,000 take about a minute.
 	scanStride = 1024
 	scanEvery  = 100 * time.Millisecond
+	// While `meridian status` waits for the scan, it takes up to hurriedStrides at a time.
+	hurriedStrides = 8
 )
 
 // takeover is how far a planner has come in taking over from its predecessor.
@@ -43,6 +45,9 @@ type takeover struct {
 	scanKey []byte
 	scanAt  time.Duration
 	scanned int
+	// hasComparedAll says that this leader, or those before it, have compared every range with the
+	// present rules and labels.
+	hasComparedAll bool
 
 	// balanceReady is set, at balanceReadyAt and for the rest of the term, once so many ranges are
 	// fresh that nodes can be compared by their totals.
@@ -91,11 +96,23 @@ func (p *Planner) loadsAreKnown() bool {
 func (p *Planner) continueScan() {
 	s := &p.takeover
 	_, confirmed := p.ranges.LastConfirmed()
+	if !confirmed && p.ranges.AllFresh() && p.ranges.Backlog() == 0 {
+		s.hasComparedAll = true // Every range has reported.
+	}
 	// The scan is one stride longer than the number of ranges, in case ranges merge behind it.
 	if !confirmed || p.now < s.scanAt || s.scanned >= p.ranges.Len()+scanStride {
 		return
 	}
 	s.scanAt = p.now + scanEvery
+	p.scanOneStride()
+	for i := 1; i < hurriedStrides && !s.hasComparedAll; i++ {
+		p.mayPause()
+		p.scanOneStride()
+	}
+}
+
+func (p *Planner) scanOneStride() {
+	s := &p.takeover
 	var next []byte
 	count := 0
 	for r := range p.ranges.Scan(s.scanKey, nil) {
@@ -110,6 +127,7 @@ func (p *Planner) continueScan() {
 	}
 	s.scanKey = next
 	s.scanned += count
+	s.hasComparedAll = s.hasComparedAll || s.scanned >= p.ranges.Len()
 }
 
 // inheritsCopies is false once every grant of an earlier leader has lapsed.

@@ -40,6 +40,7 @@ type task struct {
 	// priority is the index of the need's cause in priorityOrder, or -1 if it is not listed there.
 	priority int
 	voters   voterCounts
+	breaches breaches
 	bytes    int64
 }
 

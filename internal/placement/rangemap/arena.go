@@ -65,4 +65,11 @@ func (a *arena[T]) drop(s span) {
 	a.free[s.len] = append(a.free[s.len], s.at)
 }
 
+// takeOver appends another arena's chunks, and returns what must be added to its spans' offsets.
+func (a *arena[T]) takeOver(other *arena[T]) (offset uint32) {
+	offset = uint32(len(a.chunks) << chunkBits)
+	a.chunks = append(a.chunks, other.chunks...)
+	return offset
+}
+
 func (a *arena[T]) full() bool { return len(a.chunks) >= maxChunks }

@@ -39,40 +39,60 @@ func Decode(encoded []byte, visit func(Range)) error {
 	return (&decoder{rest: encoded}).each(visit)
 }
 
+// CutRoutes divides a sequence of encoded ranges after the first that reaches limitBytes.
+func CutRoutes(encoded []byte, limitBytes int) (first, rest []byte) {
+	var replicas [MaxReplicas]Replica
+	var r Range
+	d := decoder{rest: encoded}
+	for len(d.rest) > 0 && len(encoded)-len(d.rest) < limitBytes {
+		if d.next(&r, &replicas) != nil {
+			return encoded, nil
+		}
+	}
+	return encoded[:len(encoded)-len(d.rest)], d.rest
+}
+
 func (d *decoder) each(visit func(Range)) error {
 	var replicas [MaxReplicas]Replica
+	var r Range
 	for len(d.rest) > 0 {
-		r := Range{
-			ID:     RangeID(d.number()),
-			Epoch:  Epoch{d.number(), d.number()},
-			Term:   d.number(),
-			Leader: NodeID(d.number()),
-			Bytes:  int64(d.number()),
-			Load: Load{
-				int64(d.number()), int64(d.number()), int64(d.number()), int64(d.number()),
-			},
-			Start: d.key(),
-			End:   d.key(),
-		}
-		count := d.number()
-		r.Replicas = replicas[:min(count, MaxReplicas)]
-		for i := range r.Replicas {
-			id := d.number()
-			node := NodeID(d.number())
-			health := d.number()
-			replicas[i] = Replica{
-				ID:          id,
-				Node:        node,
-				Learner:     health&1 != 0,
-				Pending:     health&2 != 0,
-				DownSeconds: uint32(health >> 2),
-			}
-		}
-		if d.broken || count > MaxReplicas {
-			return fmt.Errorf("%w: range %d is cut short, or has over %d replicas",
-				ErrMalformed, r.ID, MaxReplicas)
+		if err := d.next(&r, &replicas); err != nil {
+			return err
 		}
 		visit(r)
+	}
+	return nil
+}
+
+// next decodes one range into r, and its replicas into the array.
+func (d *decoder) next(r *Range, replicas *[MaxReplicas]Replica) error {
+	*r = Range{
+		ID:     RangeID(d.number()),
+		Epoch:  Epoch{d.number(), d.number()},
+		Term:   d.number(),
+		Leader: NodeID(d.number()),
+		Bytes:  int64(d.number()),
+		Load:   Load{int64(d.number()), int64(d.number()), int64(d.number()), int64(d.number())},
+		Start:  d.key(),
+		End:    d.key(),
+	}
+	count := d.number()
+	r.Replicas = replicas[:min(count, MaxReplicas)]
+	for i := range r.Replicas {
+		id := d.number()
+		node := NodeID(d.number())
+		health := d.number()
+		replicas[i] = Replica{
+			ID:          id,
+			Node:        node,
+			Learner:     health&1 != 0,
+			Pending:     health&2 != 0,
+			DownSeconds: uint32(health >> 2),
+		}
+	}
+	if d.broken || count > MaxReplicas {
+		return fmt.Errorf("%w: range %d is cut short, or has over %d replicas",
+			ErrMalformed, r.ID, MaxReplicas)
 	}
 	return nil
 }

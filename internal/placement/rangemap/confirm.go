@@ -13,8 +13,8 @@ import (
 // A storage node that has stored the new fence divides the ranges that it leads into buckets, and
 // sends one Digest with the sum of each bucket's fingerprints. The map keeps the same sums for the
 // ranges that it believes each node to lead. Where a sum agrees, the node has in effect repeated
-// every report in that bucket, and those ranges are confirmed, and so fresh. The node reports the
-// ranges of the other buckets in full.
+// every report in that bucket, and those ranges are confirmed, and so fresh. The ranges of the
+// other buckets are compared one by one (itemize.go).
 //
 // It does not matter how the map came by a range, because an old or wrong one only makes its
 // bucket's sum differ. A fingerprint leaves out two things that change all the time. The load
@@ -70,7 +70,7 @@ func (m *Map) firstBucket(leader NodeID) bucketID {
 // isFresh says whether a range has been reported or confirmed in this term. It avoids Map.bucket,
 // which writes, so that Range and Scan stay read-only.
 func (m *Map) isFresh(s *slot) bool {
-	if s.freshIn == m.localTerm {
+	if s.freshIn == m.localTerm || s.confirmedIn == m.localTerm {
 		return true
 	}
 	b := &m.buckets[s.bucket/Buckets][s.bucket%Buckets]
@@ -86,13 +86,17 @@ func (m *Map) needsReview(s *slot) bool {
 
 // enterBucket adds a slot to its leader's bucket. The slot must be filled in, and be in no bucket.
 func (m *Map) enterBucket(at slotID) {
+	r := m.rangeAt(at)
+	m.enterBucketAs(at, r.fingerprint())
+}
+
+func (m *Map) enterBucketAs(at slotID, fingerprint uint64) {
 	s := m.slot(at)
 	s.bucket = m.firstBucket(s.leader) + bucketID(bucketOf(s.id))
 	b := m.bucket(s.bucket)
 	s.bucketIndex = uint32(len(b.slots))
 	b.slots = append(b.slots, at)
-	r := m.rangeAt(at)
-	b.sum += r.fingerprint()
+	b.sum += fingerprint
 	if m.needsReview(s) {
 		b.toReview++
 	}
@@ -119,7 +123,7 @@ func (m *Map) leaveBucket(at slotID) {
 
 // ConfirmDigest takes a digest that a node made after it had stored this term's fence. The ranges
 // of every bucket whose sum agrees become fresh. It returns the other buckets, which the node must
-// report in full.
+// itemize or report.
 func (m *Map) ConfirmDigest(
 	id NodeID, d *Digest, now time.Duration,
 ) (differing BucketSet, _ error) {
@@ -149,26 +153,32 @@ func (m *Map) ConfirmDigest(
 // confirmBucket makes a bucket's ranges fresh. It visits them only if some need review.
 func (m *Map) confirmBucket(b *bucket, d *Digest) {
 	for i := 0; b.toReview > 0 && i < len(b.slots); i++ {
-		s := m.slot(b.slots[i])
-		if m.isFresh(s) || !m.needsReview(s) {
-			continue
-		}
-		replicas := m.replicas.get(s.replicas)
-		for k, replica := range replicas {
-			if replica.Down() {
-				replicas[k].DownSeconds = max(d.DownSeconds[replica.Node], 1)
-			}
-		}
-		m.markChanged(s)
-		s.watched = false
-		if !m.needsReview(s) {
-			b.toReview--
+		if s := m.slot(b.slots[i]); !m.isFresh(s) {
+			m.passToPlanner(b, s, d.DownSeconds)
 		}
 	}
 	m.freshLen += len(b.slots) - int(b.fresh)
 	b.fresh = int32(len(b.slots))
 	b.confirmedAt = m.Stamp()
 	b.confirmedIn = m.localTerm
+}
+
+// passToPlanner queues a range that is being confirmed, if it needs review.
+func (m *Map) passToPlanner(b *bucket, s *slot, downSeconds map[NodeID]uint32) {
+	if !m.needsReview(s) {
+		return
+	}
+	replicas := m.replicas.get(s.replicas)
+	for k, replica := range replicas {
+		if replica.Down() {
+			replicas[k].DownSeconds = max(downSeconds[replica.Node], 1)
+		}
+	}
+	m.markChanged(s)
+	s.watched = false
+	if !m.needsReview(s) {
+		b.toReview--
+	}
 }
 
 // namesUnknownNodes says whether some range has a replica on a node of which the consensus log has

@@ -8,7 +8,7 @@ import (
 )
 
 // Buckets is the number of parts into which a Digest divides the ranges that one node leads. A
-// digest then takes 2 kB. If a node leads 2,000 ranges, one that differs costs about 8 reports.
+// digest then takes 2 kB. If a node leads 2,000 ranges, one that differs costs about 8 items.
 const Buckets = 256
 
 // Digest is a storage node's summary of all the ranges that it leads, by which a new leader of the
@@ -47,16 +47,22 @@ func bucketOf(id RangeID) int { return int(uint64(id) * 0x9E3779B97F4A7C15 >> 56
 func (d *Digest) Add(r *Range) {
 	d.Sums[bucketOf(r.ID)] += r.fingerprint()
 	d.Withhold(r)
+	d.DownSeconds = withDownTimes(d.DownSeconds, r)
+}
+
+// withDownTimes lowers each node's shortest down time to that of r's replica there.
+func withDownTimes(shortest map[NodeID]uint32, r *Range) map[NodeID]uint32 {
 	for _, replica := range r.Replicas {
-		least, seen := d.DownSeconds[replica.Node]
+		least, seen := shortest[replica.Node]
 		if !replica.Down() || (seen && least <= replica.DownSeconds) {
 			continue
 		}
-		if d.DownSeconds == nil {
-			d.DownSeconds = map[NodeID]uint32{}
+		if shortest == nil {
+			shortest = map[NodeID]uint32{}
 		}
-		d.DownSeconds[replica.Node] = replica.DownSeconds
+		shortest[replica.Node] = replica.DownSeconds
 	}
+	return shortest
 }
 
 // Withhold is for a range that the node leads but cannot report now. Its learners are listed, since

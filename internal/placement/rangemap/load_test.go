@@ -3,7 +3,6 @@ package rangemap
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/ledgerline/meridian/client/keycodec"
@@ -36,32 +35,6 @@ func savedRoutes(count int) (pieces [][]byte) {
 	return append(pieces, encoded)
 }
 
-// A member sorts on several cores, and merges on another than the one that learns.
-func BenchmarkLoadFourMillion(b *testing.B) {
-	pieces := savedRoutes(4_000_000)
-	learn := func(b *testing.B) {
-		for b.Loop() {
-			m := New()
-			for _, piece := range pieces {
-				_ = m.DecodeAhead(piece, m.LearnLatest)
-			}
-		}
-	}
-	b.Run("as saved", learn)
-	b.Run("sort and merge", func(b *testing.B) {
-		saved := pieces
-		for b.Loop() {
-			var runs []*SortedRun
-			for _, piece := range saved {
-				run, _ := SortRoutes(piece)
-				runs = append(runs, run)
-			}
-			pieces = slices.Collect(MergeRuns(runs, 64<<10))
-		}
-	})
-	b.Run("sorted", learn)
-}
-
 // Each turn gives a million ranges, taken at random from four, a new leader.
 func BenchmarkNewLeaders(b *testing.B) {
 	const count = 4_000_000
@@ -88,6 +61,14 @@ func BenchmarkNewLeaders(b *testing.B) {
 	}
 	b.Run("one by one", with(Decode))
 	b.Run("prefetched", with(m.DecodeAhead))
+	b.Run("all scanned", func(b *testing.B) {
+		for b.Loop() {
+			var last NodeID
+			for r := range m.Scan(nil, nil) {
+				last = max(last, r.Replicas[0].Node)
+			}
+		}
+	})
 	b.Run("exported", func(b *testing.B) {
 		var page []byte
 		for b.Loop() {

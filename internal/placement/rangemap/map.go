@@ -33,6 +33,8 @@ type slot struct {
 	// freshIn equals Map.localTerm once the range has reported in this term, and only then is its
 	// load known. queuedIn equals Map.localTerm while the range is in Map.changed.
 	freshIn, queuedIn uint32
+	// confirmedIn equals Map.localTerm once an Item has confirmed the present fingerprint.
+	confirmedIn uint32
 	// bucket lists this slot at bucketIndex.
 	bucket      bucketID
 	bucketIndex uint32
@@ -162,7 +164,13 @@ func (m *Map) Scan(start, end []byte) iter.Seq[Range] {
 		if len(end) > 0 && bytes.Compare(start, end) >= 0 {
 			return
 		}
+		// A scan prefetches as many tiles as it has passed, so a short one pays little for that.
+		var passed, prefetched int
 		for p, ok := m.tiling.seek(start), true; ok; p, ok = m.tiling.nextBefore(p, end) {
+			if passed >= max(prefetched, 2) {
+				prefetched = passed + m.prefetchTiles(p, passed)
+			}
+			passed++
 			if at := m.tiling.tile(p).slot; at != 0 && !yield(m.rangeAt(at)) {
 				return
 			}

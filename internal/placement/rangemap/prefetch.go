@@ -58,6 +58,18 @@ func (m *Map) prefetchEntries(first int) {
 	m.prefetchSlots(slots)
 }
 
+// prefetchTiles is for up to limit tiles of one leaf, from p on. It returns their number.
+func (m *Map) prefetchTiles(p position, limit int) int {
+	var buffer [PrefetchLen]slotID
+	tiles := m.tiling.leaves[p.leaf].tiles[p.index:]
+	slots := buffer[:min(len(tiles), limit, PrefetchLen)]
+	for i := range slots {
+		slots[i] = tiles[i].slot
+	}
+	m.prefetchSlots(slots)
+	return len(slots)
+}
+
 // PrefetchReports is Prefetch for ranges that are about to be reported or learned.
 func (m *Map) PrefetchReports(reports []Range) {
 	var ids [PrefetchLen]RangeID

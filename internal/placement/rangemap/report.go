@@ -143,6 +143,7 @@ func (m *Map) put(r *Range) error {
 		s.freshIn = m.localTerm
 	}
 	if changed {
+		s.confirmedIn = 0
 		m.restamp(at)
 		m.enterBucket(at)
 		m.noteID(uint64(r.ID))

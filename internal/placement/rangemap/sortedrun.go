@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
-	"iter"
 	"slices"
+	"sort"
 )
 
-// Learning 4 million routes in a random order takes three times as long as in the order of their
-// keys, because every search of the tiling misses the processor's caches. This file is a merge sort
-// for encoded routes. Runs are small enough for those caches, and can be sorted in parallel.
+// This file is a merge sort for encoded routes, from which Build makes a map. Runs are small enough
+// for the processor's caches, and can be sorted in parallel.
 
 // SortedRun is some encoded routes in the order of their first keys. Equal ones keep their order.
 type SortedRun struct {
@@ -51,32 +50,54 @@ func SortRoutes(encoded []byte) (*SortedRun, error) {
 	return run, err
 }
 
-// MergeRuns uses the runs up, and yields their routes in order, about pieceBytes at a time. Of two
-// routes with the same first key, that of the earlier run comes first.
-func MergeRuns(runs []*SortedRun, pieceBytes int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		var left runHeap
-		for i, run := range runs {
-			run.rank = i
-			if len(run.routes) > 0 {
-				heap.Push(&left, run)
-			}
+// DivideRuns cuts all runs at the same keys, into a share for each Part.
+func DivideRuns(runs []*SortedRun) (shares [][]*SortedRun) {
+	const samplesPerShare = 256
+	stride := max(partLen/samplesPerShare, 1)
+	var samples [][]byte
+	for _, run := range runs {
+		for i := stride / 2; i < len(run.routes); i += stride {
+			samples = append(samples, run.routes[i].start.of(run.encoded))
 		}
-		for len(left) > 0 {
-			piece := make([]byte, 0, pieceBytes+pieceBytes/16)
-			for len(left) > 0 && len(piece) < pieceBytes {
-				run := left[0]
-				piece = append(piece, run.routes[0].whole.of(run.encoded)...)
-				run.routes = run.routes[1:]
-				if len(run.routes) == 0 {
-					heap.Pop(&left)
-				} else {
-					heap.Fix(&left, 0)
-				}
+	}
+	slices.SortFunc(samples, bytes.Compare)
+	step := partLen / stride
+	shares = make([][]*SortedRun, max(len(samples)/step, 1))
+	for rank, run := range runs {
+		rest := run.routes
+		for i := range shares {
+			count := len(rest)
+			if i+1 < len(shares) {
+				count = sort.Search(len(rest), func(k int) bool {
+					return bytes.Compare(rest[k].start.of(run.encoded), samples[(i+1)*step]) >= 0
+				})
 			}
-			if !yield(piece) {
-				return
+			if count > 0 {
+				shares[i] = append(shares[i], &SortedRun{run.encoded, rest[:count], rank})
 			}
+			rest = rest[count:]
+		}
+	}
+	return shares
+}
+
+// mergeRuns uses up runs that are not empty, and visits their routes in order. Of two routes with
+// the same first key, that of the earlier run comes first.
+func mergeRuns(runs []*SortedRun, visit func(*Range)) {
+	left := runHeap(runs)
+	heap.Init(&left)
+	var replicas [MaxReplicas]Replica
+	var r Range
+	for len(left) > 0 {
+		run := left[0]
+		d := decoder{rest: run.routes[0].whole.of(run.encoded)}
+		_ = d.next(&r, &replicas) // SortRoutes has decoded it before.
+		visit(&r)
+		run.routes = run.routes[1:]
+		if len(run.routes) == 0 {
+			heap.Pop(&left)
+		} else {
+			heap.Fix(&left, 0)
 		}
 	}
 }

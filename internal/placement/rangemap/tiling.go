@@ -30,6 +30,8 @@ type leaf struct {
 	// search compares these first, and so avoids a cache miss for nearly every key that it passes.
 	heads []uint64
 	tiles []tile
+	// reached is a version that all its keys are known to have reached. It may be too low.
+	reached uint64
 }
 
 // tiling divides all keys into consecutive tiles, so ranges cannot overlap. There is always a tile
@@ -123,9 +125,33 @@ func (t *tiling) assign(p position, start, end []byte, slot slotID) (startAt, en
 	return startAt, t.tile(next).start
 }
 
+// appendRange is assign for a slot whose bounds are in the arena already. It returns false unless
+// all its keys are in the last tile, and that is a gap.
+func (t *tiling) appendRange(s *slot, at slotID) bool {
+	p := position{len(t.leaves) - 1, len(t.leaves[len(t.leaves)-1].tiles) - 1}
+	order := bytes.Compare(t.key(p), t.keys.get(s.start))
+	if t.tile(p).slot != 0 || order > 0 {
+		return false
+	}
+	if order < 0 {
+		p = t.insertGapAt(p, s.start, 0)
+	}
+	s.start = t.tile(p).start
+	t.tile(p).slot = at
+	t.gaps--
+	if s.end.len > 0 {
+		t.insertGapAt(p, s.end, 0)
+	}
+	return true
+}
+
 // insertGap ends the tile at p at key, and returns the position of a new gap that takes the rest of
 // its keys. It splits the leaf first if that is full.
 func (t *tiling) insertGap(p position, key []byte, floor uint64) position {
+	return t.insertGapAt(p, t.keys.put(key), floor)
+}
+
+func (t *tiling) insertGapAt(p position, key span, floor uint64) position {
 	if l := t.leaves[p.leaf]; len(l.tiles) == leafLen {
 		half := leafLen / 2
 		if p.leaf == len(t.leaves)-1 && p.index == leafLen-1 {
@@ -145,8 +171,8 @@ func (t *tiling) insertGap(p position, key []byte, floor uint64) position {
 	}
 	p.index++
 	l := t.leaves[p.leaf]
-	l.tiles = slices.Insert(l.tiles, p.index, tile{start: t.keys.put(key), floor: floor})
-	l.heads = slices.Insert(l.heads, p.index, l.head(key))
+	l.tiles = slices.Insert(l.tiles, p.index, tile{start: key, floor: floor})
+	l.heads = slices.Insert(l.heads, p.index, l.head(t.keys.get(key)))
 	t.gaps++
 	return p
 }
@@ -174,6 +200,7 @@ func (t *tiling) reindex(at int) {
 	l := t.leaves[at]
 	l.first = slices.Clone(t.key(position{at, 0}))
 	l.shared = 0
+	l.reached = 0
 	l.heads = l.heads[:0]
 	if at+1 < len(t.leaves) {
 		next := t.leaves[at+1].first

@@ -2,6 +2,7 @@ package rangemap
 
 import (
 	"bytes"
+	"math"
 	"slices"
 )
 
@@ -64,6 +65,10 @@ func (m *Map) learnTombstone(r *Range) {
 func (m *Map) raiseFloors(start, end []byte, version uint64) (changed bool) {
 	t := m.tiling
 	for p, ok := t.seek(start), true; ok; p, ok = t.nextBefore(p, end) {
+		if l := t.leaves[p.leaf]; p.index == 0 && m.hasReached(l, version) {
+			p.index = len(l.tiles) - 1
+			continue
+		}
 		if at := t.tile(p).slot; at != 0 && m.slot(at).epoch.Version < version {
 			m.evict(p)
 		}
@@ -84,6 +89,23 @@ func (m *Map) raiseFloors(start, end []byte, version uint64) (changed bool) {
 	return changed
 }
 
+// hasReached says that none of a leaf's keys is below a version. A table that grows at one end
+// leaves an old route for each split, which covers all later ranges. Visiting those for each would
+// take quadratic time.
+func (m *Map) hasReached(l *leaf, version uint64) bool {
+	if l.reached < version {
+		l.reached = math.MaxUint64
+		for _, t := range l.tiles {
+			if t.slot == 0 {
+				l.reached = min(l.reached, t.floor)
+			} else {
+				l.reached = min(l.reached, m.slot(t.slot).epoch.Version)
+			}
+		}
+	}
+	return l.reached >= version
+}
+
 // Forget drops the routes that overlap [start, end), so that any report of those keys is accepted.
 // It also drops all floors and all memory of evicted ranges, because a false report may have left
 // its epoch anywhere among them. This is the only way in which a map goes back.
@@ -92,6 +114,7 @@ func (m *Map) Forget(start, end []byte) {
 		m.vacate(p)
 	}
 	for _, leaf := range m.tiling.leaves {
+		leaf.reached = 0
 		for i := range leaf.tiles {
 			leaf.tiles[i].floor = 0
 		}

@@ -190,6 +190,17 @@ func (c *Copy) Load(page []byte) (Head, error) { return c.importPage(page, true)
 // LoadRoutes is Load for a page that has been taken apart.
 func (c *Copy) LoadRoutes(head Head, routes []byte) error { return c.learn(head, routes, true) }
 
+// LoadBuilt is LoadRoutes for a map from rangemap.Build, whose head must claim no coverage. It
+// returns false if this copy cannot adopt it, and must load its routes one by one.
+func (c *Copy) LoadBuilt(head Head, built *rangemap.Map) bool {
+	if c.learn(head, nil, true) != nil || !c.Map.Adopt(built) {
+		return false
+	}
+	all := rangemap.StampSpan{Through: c.Map.Stamp()}
+	c.noteOrigin(all, Version{head.Next.Incarnation, head.End})
+	return true
+}
+
 // SplitPage returns a page's head, and its routes as they are encoded.
 func SplitPage(page []byte) (head Head, routes []byte, _ error) {
 	line, routes, _ := bytes.Cut(page, []byte{'\n'})

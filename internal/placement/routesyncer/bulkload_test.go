@@ -74,7 +74,7 @@ func TestSortingAFileChangesNothingAndClaimsNothingEarly(t *testing.T) {
 				}
 			}
 			return err
-		})
+		}, reader.LoadBuilt)
 		loader.runBytes = 200
 		var cursor routesync.Cursor
 		for i := range 300 {

@@ -112,13 +112,18 @@ func (s *Syncer) Run(ctx context.Context) {
 	began := time.Now()
 	isLarge := file.isLarge()
 	s.update(func() { s.warming = isLarge })
-	file.load(newBulkLoader(func(head routesync.Head, routes []byte) (err error) {
+	load := func(head routesync.Head, routes []byte) (err error) {
 		s.withMap(func(m *rangemap.Map) {
 			err = s.copy.LoadRoutes(head, routes)
 			s.warming = isLarge || m.Len() >= manyRanges
 		})
 		return err
-	}))
+	}
+	adopt := func(head routesync.Head, built *rangemap.Map) (ok bool) {
+		s.withMap(func(*rangemap.Map) { ok = s.copy.LoadBuilt(head, built) })
+		return ok
+	}
+	file.load(newBulkLoader(load, adopt))
 	if isLarge {
 		slog.Info("loaded the saved routes", "took", time.Since(began).Round(time.Millisecond))
 	}

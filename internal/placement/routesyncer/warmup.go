@@ -54,6 +54,14 @@ func (s *Syncer) Warming() (count int) {
 	return count
 }
 
+// IsLoading says that the last pull from a peer was refused because that is loading its file.
+func (s *Syncer) IsLoading(addr string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.peers[addr]
+	return p != nil && p.warming && !p.caughtUp && !p.hasMore
+}
+
 // ServeCovers answers a leader that lacks some positions. It answers 200 if this member covers
 // them, and has so many routes that a handover is faster than pulling them.
 func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
@@ -72,13 +80,27 @@ func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// IsCold says that this leader lacks routes which another member may have.
+func (t *Term) IsCold() bool {
+	t.syncer.mu.Lock()
+	defer t.syncer.mu.Unlock()
+	return t.isCold()
+}
+
+// isCold needs the lock. After a recovery no member is up to date, so another is better only while
+// this one loads its file.
+func (t *Term) isCold() bool {
+	isLoading := t.syncer.group.ClusterID == 0
+	return len(t.core.Lacking()) > 0 && (isLoading || !t.core.Lost())
+}
+
 // BetterLeader returns the address of a voter that has many routes which this leader lacks, or "".
 func (t *Term) BetterLeader(ctx context.Context) string {
 	s := t.syncer
 	var lacking []routesync.Position
 	settled := func() bool {
 		lacking = t.core.Lacking()
-		return len(lacking) == 0 || t.core.Lost()
+		return !t.isCold()
 	}
 	if s.awaitFor(ctx, handoverGrace, settled) {
 		return ""

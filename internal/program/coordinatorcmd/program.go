@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/program"
 )
 
@@ -65,13 +66,15 @@ type stockFlags struct {
 }
 
 type zoneFlag struct {
+	// Zone saves the gateways of this zone one round trip between zones. It is empty because a
+	// server cannot find out its zone. Set it in a cluster that has several. See journal/zones.md.
 	Zone string `placeholder:"NAME" help:"The zone that this server is in, spelt as in the storage nodes' labels. Gateways prefer the servers of their own zone."`
 }
 
 func (f zoneFlag) parseZone() (zone.Name, error) {
 	name, err := zone.Parse(f.Zone)
 	if err != nil {
-		return "", cli.BadInput(fmt.Errorf("--zone: %w", err))
+		return "", cmdline.BadInput(fmt.Errorf("--zone: %w", err))
 	}
 	return name, nil
 }

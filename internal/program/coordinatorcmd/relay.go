@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/api/metrics/coordmetrics"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
-	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/feedserver"
@@ -32,8 +32,8 @@ const relayHold = 2500 * time.Millisecond
 type relayCmd struct {
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for gateways and HTTP, over TCP and UDP."`
 	Advertise string `placeholder:"HOST:PORT" help:"How gateways reach this relay, if not at --listen."`
-	cli.AddrFlag
-	cli.LoneMemberFlag
+	cmdline.AddrFlag
+	cmdline.LoneMemberFlag
 	zoneFlag
 	stockFlags
 	xdpFlag
@@ -63,8 +63,8 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	defer p.Close()
 	p.KeepRunQueuesShort()
 	addr := cmp.Or(c.Advertise, p.Addr().String())
-	if err := cli.CheckAddr("--advertise", addr); err != nil {
-		return cli.BadInput(err)
+	if err := cmdline.CheckAddr("--advertise", addr); err != nil {
+		return cmdline.BadInput(err)
 	}
 	machine.PaceCollector()
 	// A relay has no list of its own, so it asks for one before it believes any member.

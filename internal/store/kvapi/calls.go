@@ -60,6 +60,9 @@ func (s *server) KvPrewrite(
 	if reply, err := admit[kvrpcpb.PrewriteResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
 	}
+	if conflict := s.turns.Conflict(ctx, req); conflict != nil {
+		return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{conflict}}, nil
+	}
 	prewrite := s.prewrite
 	if admission == Refused || isFromOwnClient(req.Context) {
 		// Its commit timestamp will be new, and so above every read that misses these locks.

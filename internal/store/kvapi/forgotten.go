@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
-	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The version of a primary key is the only record of a commit. Below the GC safe point, a range
@@ -41,6 +39,9 @@ func (s *server) KvBatchRollback(
 		return reply, err
 	}
 	result, err := propose(ctx, s.ranges, req.Context, req)
+	if err == nil && req.StartVersion < result.Rebuilt {
+		doubtRollback(result.Reply, req.StartVersion)
+	}
 	if err == nil && result.Forgotten {
 		result.Reply = &kvrpcpb.BatchRollbackResponse{Error: unknownOutcome(req.StartVersion)}
 	}
@@ -57,7 +58,7 @@ func (s *server) KvCheckTxnStatus(
 	if reply != nil || err != nil {
 		return reply, err
 	}
-	result, err := propose(ctx, s.ranges, req.Context, req)
+	result, err := s.checkTxnStatus(ctx, req)
 	if err == nil && result.Forgotten {
 		refusal := unknownOutcome(req.LockTs)
 		if !req.RollbackIfNotExist {
@@ -66,19 +67,7 @@ func (s *server) KvCheckTxnStatus(
 		}
 		result.Reply = &kvrpcpb.CheckTxnStatusResponse{Error: refusal}
 	}
-	if err == nil && req.LockTs < result.Rebuilt && isFromOwnClient(req.Context) {
-		doubtRollback(result.Reply)
-	}
 	return answer[kvrpcpb.CheckTxnStatusResponse](req.Context, result, err)
-}
-
-// doubtRollback marks a verdict of "rolled back". That still ends the transaction's locks, but its
-// other keys may have been committed, so it must not simply be run again.
-func doubtRollback(reply any) {
-	status, _ := reply.(*kvrpcpb.CheckTxnStatusResponse)
-	if status != nil && status.Error == nil && status.LockTtl == 0 && status.CommitVersion == 0 {
-		status.Action = txn.ActionRolledBackAcrossRebuild
-	}
 }
 
 func unknownOutcome(startTS uint64) *kvrpcpb.KeyError {

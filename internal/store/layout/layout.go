@@ -3,10 +3,12 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -14,12 +16,12 @@ import (
 )
 
 const (
-	replicas  = 3
-	maxNodes  = 10_000
-	maxRanges = 100_000_000 // Key has eight digits.
+	usualReplicas = 3
+	maxNodes      = 10_000
+	maxRanges     = 100_000_000 // Key has eight digits.
 	// patterns is how many sets of partners a node leads ranges with. It then shares ranges with at
-	// most six times as many nodes: enough to spread a repair, and few enough to keep a connection
-	// to each.
+	// most six times as many nodes, if they have three replicas: enough to spread a repair, and few
+	// enough to keep a connection to each.
 	patterns = 24
 )
 
@@ -27,16 +29,23 @@ const (
 type Layout struct {
 	// Index counts from 0.
 	Index, Nodes, Racks, Ranges int
+	// Replicas is how many each range has. Zero means three.
+	Replicas int
 	// RangeBytes is the mean size that a range declares. Each is within a third of it.
 	RangeBytes uint64
 	// FillerBytes is how much real data each range starts with.
 	FillerBytes int
 }
 
-// Parse reads INDEX/NODES/RACKS/RANGES.
+// Parse reads INDEX/NODES/RACKS/RANGES, which /REPLICAS may follow.
 func Parse(text string) (Layout, error) {
 	var l Layout
-	_, err := fmt.Sscanf(text+"\n", "%d/%d/%d/%d\n", &l.Index, &l.Nodes, &l.Racks, &l.Ranges)
+	whole := text
+	if strings.Count(text, "/") == 3 {
+		whole = fmt.Sprintf("%s/%d", text, usualReplicas)
+	}
+	_, err := fmt.Sscanf(whole+"\n", "%d/%d/%d/%d/%d\n",
+		&l.Index, &l.Nodes, &l.Racks, &l.Ranges, &l.Replicas)
 	switch {
 	case err != nil:
 		return l, fmt.Errorf(
@@ -51,9 +60,13 @@ func Parse(text string) (Layout, error) {
 	case l.Index < 0 || l.Index >= l.Nodes:
 		return l, fmt.Errorf("layout %q has no node %d: the index runs from 0 to %d",
 			text, l.Index, l.Nodes-1)
+	case l.Replicas != 3 && l.Replicas != 5:
+		return l, fmt.Errorf("layout %q has %d replicas: give 3 or 5", text, l.Replicas)
 	}
 	return l, nil
 }
+
+func (l Layout) replicas() int { return cmp.Or(l.Replicas, usualReplicas) }
 
 // Key is the first transactional key of the i-th range. The range before all others starts lower
 // still.
@@ -61,7 +74,11 @@ func Key(i int) []byte { return fmt.Appendf(nil, "k%08d", i) }
 
 // Name is the same on all nodes of one layout, and differs between layouts.
 func (l Layout) Name() string {
-	return fmt.Sprintf("%d-%d-%d-%d-%d", l.Nodes, l.Racks, l.Ranges, l.RangeBytes, l.FillerBytes)
+	name := fmt.Sprintf("%d-%d-%d-%d-%d", l.Nodes, l.Racks, l.Ranges, l.RangeBytes, l.FillerBytes)
+	if l.replicas() != usualReplicas {
+		name += fmt.Sprintf("-%d", l.Replicas)
+	}
+	return name
 }
 
 // Node is this node's ID.
@@ -71,10 +88,10 @@ func (l Layout) Node() uint64 { return uint64(l.Index + 1) }
 func (l Layout) Rack() string { return fmt.Sprintf("r%d", l.Index%l.Racks+1) }
 
 // HighestID is the highest ID that the layout uses. Nodes come first, then ranges, then replicas.
-func (l Layout) HighestID() uint64 { return uint64(l.Nodes + l.Ranges*(1+replicas)) }
+func (l Layout) HighestID() uint64 { return uint64(l.Nodes + l.Ranges*(1+l.replicas())) }
 
 // ShareBytes is about how much the replicas on one node declare.
-func (l Layout) ShareBytes() uint64 { return uint64(l.Ranges*replicas/l.Nodes) * l.RangeBytes }
+func (l Layout) ShareBytes() uint64 { return uint64(l.Ranges*l.replicas()/l.Nodes) * l.RangeBytes }
 
 // Range is a range as laid out. The first of its replicas leads it.
 type Range struct {
@@ -112,7 +129,7 @@ func (l Layout) holders(leader int, distances []int) (sets [][]int) {
 		}) {
 			set = append(set, node)
 		}
-		if len(set) == min(replicas, l.Nodes) {
+		if len(set) == min(l.replicas(), l.Nodes) {
 			sets = append(sets, set)
 			set = []int{leader}
 		}
@@ -133,7 +150,7 @@ func (l Layout) rangeAt(i int, holders []int) Range {
 		region.EndKey = keycodec.Encode(Key(i + 1))
 	}
 	for j, node := range holders {
-		id := l.Nodes + l.Ranges + 1 + i*replicas + j
+		id := l.Nodes + l.Ranges + 1 + i*l.replicas() + j
 		region.Peers = append(region.Peers, &metapb.Peer{Id: uint64(id), StoreId: uint64(node + 1)})
 	}
 	spread := l.RangeBytes / 3

@@ -10,6 +10,7 @@ import (
 func TestSharesAddUpToOneCluster(t *testing.T) {
 	for _, text := range []string{
 		"0/1/1/1", "0/2/1/9", "0/4/2/50", "0/6/3/1000", "0/7/3/333", "0/320/16/10240",
+		"0/10/5/100/5", "0/4/2/50/5",
 	} {
 		l, err := Parse(text)
 		if err != nil {
@@ -30,8 +31,8 @@ func TestSharesAddUpToOneCluster(t *testing.T) {
 				held = held + 1
 				copies[r.Region.Id]++
 			}
-			if even := l.Ranges * replicas / l.Nodes; l.Ranges%l.Nodes == 0 &&
-				l.Nodes%l.Racks == 0 && held != even && l.Nodes >= replicas {
+			if even := l.Ranges * l.replicas() / l.Nodes; l.Ranges%l.Nodes == 0 &&
+				l.Nodes%l.Racks == 0 && held != even && l.Nodes >= l.replicas() {
 				t.Errorf("%s: node %d holds %d replicas, want %d", text, l.Node(), held, even)
 			}
 		}
@@ -44,8 +45,8 @@ func TestSharesAddUpToOneCluster(t *testing.T) {
 				racks[(p.StoreId-1)%uint64(l.Racks)] = true
 			}
 			if s.Validate() != nil || !bytes.Equal(r.Region.StartKey, end) ||
-				copies[r.Region.Id] != min(replicas, l.Nodes) ||
-				len(racks) != min(replicas, l.Racks) {
+				copies[r.Region.Id] != min(l.replicas(), l.Nodes) ||
+				len(racks) != min(l.replicas(), l.Racks) {
 				t.Fatalf("%s: range %d is wrong: %v", text, i, r)
 			}
 			for key := range l.Filler(r) {
@@ -63,7 +64,8 @@ func TestSharesAddUpToOneCluster(t *testing.T) {
 
 func TestParseRefusesNonsense(t *testing.T) {
 	for _, text := range []string{
-		"", "1/2/3", "0/6/3/10x", "6/6/3/10", "-1/6/3/10", "0/6/7/10", "0/6/3/0",
+		"", "1/2/3", "0/6/3/10x", "6/6/3/10", "-1/6/3/10", "0/6/7/10", "0/6/3/0", "0/6/3/10/4",
+		"0/6/3/10/", "0/6/3/10/5/5",
 	} {
 		if _, err := Parse(text); err == nil {
 			t.Errorf("%q was accepted", text)

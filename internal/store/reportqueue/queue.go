@@ -63,12 +63,19 @@ func (q *Queue[R]) Add(r R, urgency Urgency) {
 	q.due[urgency][r] = true
 }
 
-// Postpone keeps a range until the next Retry or Add.
+// Postpone keeps a range until the next Retry, Resume or Add.
 func (q *Queue[R]) Postpone(r R, urgency Urgency) {
 	if earlier, ok := q.postponed[r]; ok {
 		urgency = min(urgency, earlier)
 	}
 	q.postponed[r] = urgency
+}
+
+// Resume makes a range due, if it was postponed.
+func (q *Queue[R]) Resume(r R) {
+	if urgency, ok := q.postponed[r]; ok {
+		q.Add(r, urgency)
+	}
 }
 
 // Retry makes the postponed ranges due.

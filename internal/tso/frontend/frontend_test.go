@@ -32,6 +32,10 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",
 			Says: "a loop polled",
 		},
+		"TestABusyFrontendKeeps": {
+			File: dir + "pacer.go", Old: "p.shares[bits.TrailingZeros32(^exempt)]",
+			New: "slices.Max(p.shares[bits.Len(0):])", Says: "FAIL.*with_two_identities",
+		},
 		"TestFrontendsGiveUpLoops": {
 			File: dir + "neighbours.go", Old: "(n.loops+1)/2", New: "1", Says: "a liar's",
 		},

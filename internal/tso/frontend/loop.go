@@ -72,6 +72,9 @@ type loop struct {
 	terms   termQueue
 	prover  *prover
 	checker checker
+	// reply is the one that is being taken. A local variable would escape to the heap, and a loop
+	// that allocates is made to help the garbage collector, or to wait for it.
+	reply leadership.PollReply
 	// grant is the last one that was split among requests.
 	grant   leadership.PollReply
 	scratch [fastlane.MaxDatagram]byte
@@ -372,7 +375,8 @@ func (l *loop) readReplies() {
 		for _, link := range *l.links.Load() {
 			if session := link.Session(); ok && session != nil && session.Open(packet, &f) {
 				if v, tags, ok := parseReplyFrame(f, session.Features); ok {
-					l.takeReply(link, f.Kind, f.Serial, &v, tags)
+					l.reply = v
+					l.takeReply(link, f.Kind, f.Serial, &l.reply, tags)
 				}
 				break
 			}
@@ -390,6 +394,7 @@ func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
 			l.answer(who, last)
 		})
 	l.queue.Pace(l.frontend.pollGap())
+	l.queue.SetMinRetry(l.frontend.retryGap())
 	l.counters.record(answers, uint64(l.queue.Count(serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

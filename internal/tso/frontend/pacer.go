@@ -14,6 +14,7 @@ package frontend
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -166,20 +167,18 @@ func (p *pacer) updateShares(length time.Duration) {
 	}
 	p.perS = sum / (shareMemory + length).Seconds()
 	p.peakPerS = max(p.perS, p.peakPerS*float64(peakMemory)/float64(peakMemory+length))
-	largest := slices.Max(p.shares[:])
-	before := p.exempt.Load()
-	exempt := before
-	if largest > sum*2/3 {
-		exempt = ^uint32(1 << slices.Index(p.shares[:], largest))
-	} else if largest < sum/2 {
-		exempt = 0
-	}
-	if before != 0 && exempt != before {
+	if exempt := p.exempt.Load(); exempt != 0 {
+		if p.shares[bits.TrailingZeros32(^exempt)] >= sum/2 {
+			return
+		}
 		// One bucket has set the interval alone, so the others must not inherit it.
 		p.interval.Store(0)
 		p.lastDelay = 0
+		p.exempt.Store(0)
 	}
-	p.exempt.Store(exempt)
+	if largest := slices.Max(p.shares[:]); largest > sum*2/3 {
+		p.exempt.Store(^uint32(1 << slices.Index(p.shares[:], largest)))
+	}
 }
 
 // nearCapacity says whether a delay in the network can be of the gateways' own making. Such a queue

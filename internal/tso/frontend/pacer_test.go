@@ -29,6 +29,8 @@ type fleet struct {
 	// service, if set, replaces simulatedService. With isUneven, requests follow Zipf's law.
 	service  time.Duration
 	isUneven bool
+	// The first others of the gateways have a second identity.
+	others int
 
 	now, busyUntil time.Duration
 	timers         timers
@@ -51,6 +53,7 @@ type simulatedGateway struct {
 	path    fastlane.Path
 	wakeAt  time.Duration
 	askedAt time.Duration
+	tenant  *tenant
 }
 
 type timer struct {
@@ -117,6 +120,10 @@ func (f *fleet) gateway(i int) *simulatedGateway {
 			MinRetry: time.Hour, MaxRetry: time.Hour, Backoff: 1,
 		}
 		f.gateways[i] = &simulatedGateway{queue: batch.New[time.Duration](neverRetry)}
+		f.gateways[i].tenant = &f.tenant
+		if i < f.others {
+			f.gateways[i].tenant = &tenant{bucket: 1}
+		}
 	}
 	return f.gateways[i]
 }
@@ -143,10 +150,10 @@ func (f *fleet) ask(g *simulatedGateway) {
 
 func (f *fleet) serve(g *simulatedGateway, serial uint64, delay, inSocket time.Duration) {
 	if !f.unpaced {
-		f.pacer.note(&f.reports, &f.tenant, delay, inSocket)
+		f.pacer.note(&f.reports, g.tenant, delay, inSocket)
 		f.pacer.collect(f.now, &f.reports, false)
 	}
-	interval := f.pacer.intervalFor(&f.tenant)
+	interval := f.pacer.intervalFor(g.tenant)
 	f.at(f.now+f.path(f.now), func() {
 		g.path.Measure(f.now, f.now-g.askedAt, interval)
 		g.queue.Pace(g.path.Gap(interval))
@@ -197,6 +204,7 @@ func TestABusyFrontendKeepsCallersForAboutOneRound(t *testing.T) {
 		{"after the frontend has paused", func(f *fleet) {
 			f.at(200*ms, func() { f.busyUntil += 30 * ms })
 		}, 240 * ms, 400 * ms, 0, 1.4},
+		{"with two identities", func(f *fleet) { f.others = 240 }, 200 * ms, 600 * ms, 0, 1.25},
 		{"with eight times the gateways", func(f *fleet) {
 			f.active = func(time.Duration) int { return 4800 }
 		}, 400 * ms, 900 * ms, 0, 8 * 1.25},

@@ -240,7 +240,7 @@ func (l *loop) checksDueAt(at time.Duration, limited bool) (time.Duration, bool)
 // Settle, it makes a loop a quorum.Host.
 func (l *loop) Send(member string, m quorum.Message) {
 	session := l.sessionWith(member)
-	if session == nil || (m.Detour && session.Features&fastlane.FeatureDetours == 0) {
+	if session == nil {
 		return
 	}
 	f := fastlane.Frame{Kind: fastlane.Poll, Serial: m.Serial}

@@ -20,6 +20,10 @@ const (
 // pollGap is the least time from one of a loop's polls to its next. It does not apply to retries.
 func (fe *Frontend) pollGap() time.Duration { return time.Duration(fe.relayPollGap.Load()) }
 
+// retryGap is the same for retries. Each brings a detour, and so polls among the members too, just
+// when they may need their links for an election. It costs them about three times as many packets.
+func (fe *Frontend) retryGap() time.Duration { return max(4*fe.pollGap(), policy.MinRetry) }
+
 // relayPollGap is for a relay that uses so many loops. All relays that have gateways share one poll
 // in each pollCost.
 func relayPollGap(roster []fastlane.Frontend, loops int) time.Duration {

@@ -191,6 +191,7 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 			l.answerGateway(&who.requester, last, p.proof)
 		})
 	p.queue.Pace(l.frontend.pollGap())
+	p.queue.SetMinRetry(l.frontend.retryGap())
 	l.counters.record(answers, uint64(p.queue.Count(b.serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

@@ -24,8 +24,9 @@ const (
 	maxUnread = 64
 	// A relay's session may send one report in minReportGap.
 	minReportGap = linkmap.BusyEvery / 4
-	// A gateway sends every member a Check frame about every 6 s. One that has sent nothing for
-	// silentGateway cannot reach this member, or has died.
+	// A gateway cannot reach this member, or has died, if its Check frame is late by lateCheck, and
+	// it has sent no datagram for silentGateway.
+	lateCheck     = 2 * time.Second
 	silentGateway = 7500 * time.Millisecond
 	// Counting the gateways walks the whole table of sessions, so it is done only this often.
 	countGatewaysEvery = time.Second
@@ -238,7 +239,7 @@ func (fe *Frontend) sendReport(report linkmap.Report, wanted func(member string)
 	defer r.sending.Unlock()
 	for _, link := range *l.links.Load() {
 		session := link.Session()
-		if session == nil || session.Features&fastlane.FeatureDetours == 0 || !wanted(link.Addr) {
+		if session == nil || !wanted(link.Addr) {
 			continue
 		}
 		if body == nil {
@@ -265,9 +266,10 @@ func (t *sessions) countGateways(now time.Duration) (count linkmap.Gateways) {
 			continue
 		}
 		s.mu.Lock()
-		heardAt := max(s.paidUntil, time.Duration(s.checkedAt.Load()))
+		isHeard := now-s.paidUntil < silentGateway
 		s.mu.Unlock()
-		heard[s.source] = heard[s.source] || now-heardAt < silentGateway
+		isPunctual := now-time.Duration(s.checkDueAt.Load()) < lateCheck
+		heard[s.source] = heard[s.source] || isHeard || isPunctual
 	}
 	for _, isHeard := range heard {
 		if isHeard {

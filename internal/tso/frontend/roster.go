@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 )
@@ -219,6 +220,7 @@ func (fe *Frontend) announce(ctx context.Context) {
 	ticker := time.NewTicker(announceEvery)
 	defer ticker.Stop()
 	var meter meter
+	var fleet gateway.FleetPeak
 	neighbours := neighbours{cores: runtime.NumCPU(), loops: loopCount}
 	for turn := 0; ; turn++ {
 		now := fe.config.Machine.Now()
@@ -233,6 +235,7 @@ func (fe *Frontend) announce(ctx context.Context) {
 				self.Flags |= fastlane.IsLeader
 			}
 			fe.roster.compile(self, members, now)
+			fe.fleet.Store(int64(fleet.Note(now, uint64(max(fe.sessions.gateways.Load(), 1)))))
 		}
 		listed := fe.roster.listed()
 		if fe.config.Member == nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/port"
@@ -25,7 +26,7 @@ const (
 	// A session ends after idleTime without a Check frame. Callers send one every few seconds.
 	idleTime = 15 * time.Second
 	// Each open session adds idleTimePerSession. If congestion ended those of a large fleet, their
-	// handshakes would keep it congested.
+	// handshakes would keep it congested. A member is checked seldom, so it allows twice that.
 	idleTimePerSession = 3 * time.Millisecond
 
 	// Each session has a rate limit (GCRA, a form of token bucket). These costs allow it 250,000
@@ -65,9 +66,9 @@ type session struct {
 	fromMember bool
 	// mayBeGateway is false for a relay or a storage node, whose silence must cause no handover.
 	mayBeGateway bool
-	// source is the caller's certificate and host, and checkedAt is when it last checked in.
-	source    string
-	checkedAt atomic.Int64
+	// source is the caller's certificate and host, and checkDueAt is when it should next check in.
+	source     string
+	checkDueAt atomic.Int64
 
 	mu      sync.Mutex
 	replays fastlane.ReplayWindow
@@ -86,7 +87,9 @@ type session struct {
 type sessions struct {
 	slots [maxSessions]atomic.Pointer[session]
 	count atomic.Int64
-	next  atomic.Uint64
+	// gateways counts the sessions of callers other than frontends.
+	gateways atomic.Int64
+	next     atomic.Uint64
 }
 
 func (t *sessions) find(id uint64) *session { return t.slots[id%maxSessions].Load() }
@@ -99,6 +102,9 @@ func (t *sessions) add(s *session) bool {
 		s.ID = le.Uint64(random[:])&^(maxSessions-1) | slot
 		if t.slots[slot].CompareAndSwap(nil, s) {
 			t.count.Add(1)
+			if s.frontend == "" {
+				t.gateways.Add(1)
+			}
 			return true
 		}
 	}
@@ -108,6 +114,9 @@ func (t *sessions) add(s *session) bool {
 func (t *sessions) remove(s *session) {
 	t.slots[s.ID%maxSessions].Store(nil)
 	t.count.Add(-1)
+	if s.frontend == "" {
+		t.gateways.Add(-1)
+	}
 }
 
 // check decodes an Ask, a Poll or a Detour. Only a frontend may send the last two.
@@ -212,7 +221,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		owner.Host = s.frontend // Without TLS, this tells the frontends on one machine apart.
 	}
 	s.source = sourceOf(owner, conn)
-	s.checkedAt.Store(int64(fe.config.Machine.Now()))
+	s.checkDueAt.Store(int64(fe.config.Machine.Now()))
 	s.answersFrom = udp.SourceFor(fe.config.Listen, conn.LocalAddr())
 	s.revoked = port.Revoked(conn)
 	s.tenant = fe.tenants.join(owner)
@@ -224,11 +233,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		err = fmt.Errorf("%s may not act as a frontend: that takes the role relay", caller)
 	case cluster == 0:
 		err = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
-	case !fe.sessions.add(s):
-		err = fmt.Errorf("it has %d sessions: start relays to take some gateways", maxSessions)
 	default:
-		defer fe.sessions.remove(s)
-		defer fe.roster.forget(s)
 		s.Features |= fastlane.FeaturePacing | fastlane.FeatureDetours
 		if fe.config.Identity != nil {
 			s.Features |= fastlane.FeatureProofs
@@ -262,12 +267,35 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.feed = &feedRequests{serve: fe.serveFeed, session: lane, owner: owner}
 			defer s.feed.cancel(func(uint64) bool { return true })
 		}
+		// The loops read a session without a lock, so it must be complete before they can find it.
+		if !fe.sessions.add(s) {
+			err = fmt.Errorf("it has %d sessions: start relays to take some gateways", maxSessions)
+			break
+		}
+		defer fe.sessions.remove(s)
+		defer fe.roster.forget(s)
 		s.Welcome(cluster)
-		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded(s.Features)})
+		fe.awaitCheck(s, conn, fe.config.Machine.Now())
+		s.Send(fe.rosterFor(s))
 		err = fe.readSession(s, conn)
 	}
 	if !errors.As(err, new(net.Error)) {
 		s.Refuse(err)
+	}
+}
+
+// awaitCheck gives a session the time until its next Check frame.
+func (fe *Frontend) awaitCheck(s *session, conn net.Conn, now time.Duration) {
+	fleet := fe.fleet.Load()
+	s.checkDueAt.Store(int64(now + gateway.Fleet(fleet).CheckGap()))
+	grace := time.Duration(max(fe.sessions.count.Load(), 2*fleet)) * idleTimePerSession
+	_ = conn.SetDeadline(time.Now().Add(idleTime + grace))
+}
+
+// rosterFor returns a Roster frame. A member's has the size of the fleet in its serial.
+func (fe *Frontend) rosterFor(s *session) fastlane.Frame {
+	return fastlane.Frame{
+		Kind: fastlane.Roster, Serial: uint64(fe.fleet.Load()), Body: fe.roster.encoded(s.Features),
 	}
 }
 
@@ -310,11 +338,9 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			continue
 		}
 		if f.Kind == fastlane.Check {
-			s.checkedAt.Store(int64(now))
 			fe.holds.note(s, f.Serial)
 			paidUntil += checkCost
-			grace := time.Duration(fe.sessions.count.Load()) * idleTimePerSession
-			_ = conn.SetDeadline(time.Now().Add(idleTime + grace))
+			fe.awaitCheck(s, conn, now)
 			frontends, _ := fastlane.ParseFrontends(nil, f.Body)
 			isAnnouncement := s.frontend != "" && len(frontends) == 1
 			if isAnnouncement && fe.config.Machine.Hears(s.frontend) {
@@ -322,7 +348,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			}
 			reply := fastlane.Frame{Kind: fastlane.Roster}
 			if s.frontend == "" || len(f.Body) > 0 {
-				reply.Body = fe.roster.encoded(s.Features)
+				reply = fe.rosterFor(s)
 			}
 			s.SendInline(reply)
 			continue

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -80,6 +82,8 @@ type tenant struct {
 	largeTurn, roomTurn chan struct{}
 	// tunnels has an element for each that is open.
 	tunnels chan struct{}
+	// tunnelRate limits how often one is opened.
+	tunnelRate *rate.Limiter
 
 	// What follows is written often, so it gets a cache line of its own.
 	_ [64]byte
@@ -107,12 +111,13 @@ func (ts *tenants) join(owner trust.Owner) *tenant {
 	t := ts.byOwner[owner]
 	if t == nil {
 		t = &tenant{
-			owner:     owner,
-			among:     ts,
-			bucket:    ts.joined % buckets,
-			largeTurn: make(chan struct{}, 1),
-			roomTurn:  make(chan struct{}, 1),
-			tunnels:   make(chan struct{}, maxTunnels),
+			owner:      owner,
+			among:      ts,
+			bucket:     ts.joined % buckets,
+			largeTurn:  make(chan struct{}, 1),
+			roomTurn:   make(chan struct{}, 1),
+			tunnels:    make(chan struct{}, maxTunnels),
+			tunnelRate: rate.NewLimiter(tunnelsPerS, tunnelBurst),
 		}
 		ts.byOwner[owner] = t
 		ts.joined++

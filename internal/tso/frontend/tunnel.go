@@ -11,6 +11,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/port"
@@ -26,6 +28,10 @@ const (
 	tunnelAnswerBytes = tunnelBytes + revoked.MaxAnswerBytes
 	// maxTunnels are open at once for one identity. Further ones wait their turn.
 	maxTunnels = 128
+	// Each tunnel costs a member a handshake, and a fleet that has lost the members would open them
+	// without end. So all relays together open tunnelsPerS for one identity, after a burst each.
+	tunnelsPerS = 1000
+	tunnelBurst = 32
 )
 
 // ServeTunnels takes connections from a relay's listener for fastlane.TunnelMagic, until that is
@@ -47,6 +53,9 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 	case <-ctx.Done():
 		return
 	}
+	if fe.awaitTunnelTurn(ctx, tenant) != nil {
+		return
+	}
 	addr := fe.drawMember()
 	member, err := fe.config.Machine.Dial(ctx, addr)
 	if err != nil {
@@ -64,6 +73,11 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 		_, _ = io.CopyN(member, caller, tunnelBytes)
 	}()
 	_, _ = io.CopyN(caller, member, tunnelAnswerBytes)
+}
+
+func (fe *Frontend) awaitTunnelTurn(ctx context.Context, caller *tenant) error {
+	caller.tunnelRate.SetLimit(tunnelsPerS / rate.Limit(max(fe.Relays(), 1)))
+	return caller.tunnelRate.Wait(ctx)
 }
 
 // drawMember returns a random member that offers proofs and with which this frontend has a session,

@@ -3,7 +3,6 @@ package xdp
 import (
 	"encoding/binary"
 	"fmt"
-	"os"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -38,12 +37,8 @@ func attachProgram(d device, port uint16, queues []*Queue) (link.Link, error) {
 		return nil, err
 	}
 	defer program.Close()
-	mode := link.XDPGenericMode
-	if os.Getenv("TRIAL_NATIVE") != "" {
-		mode = link.XDPDriverMode
-	}
 	attached, err := link.AttachXDP(link.XDPOptions{
-		Program: program, Interface: d.index, Flags: mode,
+		Program: program, Interface: d.index, Flags: link.XDPGenericMode,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("a device takes only one XDP program: %w", err)

@@ -71,7 +71,7 @@ func (m meter) stop() []Server {
 	return <-m.result
 }
 
-// startProfiles takes each server's CPU profile from the start of an event, if that was asked for.
+// startProfiles profiles each server's CPU and allocations from the start of an event, if asked.
 // A server that the event stops leaves none.
 func (r *run) startProfiles(ctx context.Context, event string) (wait func() error) {
 	var fetching errgroup.Group
@@ -83,16 +83,18 @@ func (r *run) startProfiles(ctx context.Context, event string) (wait func() erro
 		length = r.config.Duration
 	}
 	for _, n := range r.Group.Nodes() {
-		fetching.Go(func() error {
-			path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds())
-			profile, err := r.Fetch(ctx, n, path)
-			if err != nil {
-				fmt.Fprintf(r.config.Progress, "no profile of %s: %v\n", n.Name, err)
-				return nil
-			}
-			name := filepath.Join(r.config.Profiles, event+"-"+n.Name+".pprof")
-			return os.WriteFile(name, profile, 0o644)
-		})
+		for kind, suffix := range map[string]string{"profile": "", "allocs": "-allocs"} {
+			fetching.Go(func() error {
+				path := fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, length.Seconds())
+				profile, err := r.Fetch(ctx, n, path)
+				if err != nil {
+					fmt.Fprintf(r.config.Progress, "no profile of %s: %v\n", n.Name, err)
+					return nil
+				}
+				name := filepath.Join(r.config.Profiles, event+"-"+n.Name+suffix+".pprof")
+				return os.WriteFile(name, profile, 0o644)
+			})
+		}
 	}
 	return fetching.Wait
 }

@@ -211,16 +211,9 @@ func (s *storage) mustReadNoOldBalance(routes []rawRoute, committed uint64) {
 // commit, while the lock on its other key, in a range that lost nothing, is still unresolved. That
 // write cannot be saved, so the command must name that key before it rebuilds anything.
 func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
-	s.write("a", "", "old")
-	s.mustRun("range", "split", "--key", "m")
-	s.moveToNewNodes("x", 1, 2)
+	s, start := prewriteInTwoRanges(t)
 	lost := s.Stores[:2]
 	survivor := s.Stores[2]
-	start := s.assumedTimestamp()
-	s.assumedPrewrite("a", "debited", "a", start)
-	s.assumedPrewrite("x", "credited", "a", start)
-	s.awaitQuiescence()
 	survivor.Kill()
 	s.assumedCommit("a", start, s.assumedTimestamp())
 	for _, n := range lost {
@@ -268,16 +261,9 @@ func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
 // prewrites. The other key has no lock left, so the command cannot list it. Then the gateway
 // commits.
 func TestARebuildLetsNoTransactionCommitThatWasRolledBack(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
-	s.write("a", "", "old")
-	s.mustRun("range", "split", "--key", "m")
-	s.moveToNewNodes("x", 1, 2)
+	s, start := prewriteInTwoRanges(t)
 	lost := s.Stores[:2]
 	survivor := s.Stores[2]
-	start := s.assumedTimestamp()
-	s.assumedPrewrite("a", "debited", "a", start)
-	s.assumedPrewrite("x", "credited", "a", start)
-	s.awaitQuiescence()
 	survivor.Kill()
 	s.resolveAsAReader("x", "a", start)
 	for _, n := range lost {
@@ -566,4 +552,17 @@ func TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite(t *testing.T) {
 	s.findLeader()
 	s.mustHold("x", "rebuilt")
 	s.watchFor(10*time.Second, "x", "rebuilt")
+}
+
+// prewriteInTwoRanges locks the primary key "a", and "x" in a range that has moved to new nodes.
+func prewriteInTwoRanges(t *testing.T) (s *storage, start uint64) {
+	s = startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("a", "", "old")
+	s.mustRun("range", "split", "--key", "m")
+	s.moveToNewNodes("x", 1, 2)
+	start = s.assumedTimestamp()
+	s.assumedPrewrite("a", "debited", "a", start)
+	s.assumedPrewrite("x", "credited", "a", start)
+	s.awaitQuiescence()
+	return s, start
 }

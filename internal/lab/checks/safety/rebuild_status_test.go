@@ -2,11 +2,12 @@ package safety
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -61,7 +62,6 @@ func TestACommitThatARebuildHasLostIsNotCalledRolledBack(t *testing.T) {
 }
 
 func TestClientGoIsNotToldThatALostCommitWasRolledBack(t *testing.T) {
-	knownbug.Expect(t, "client-go-status-after-rebuild", "is called rolled back")
 	c, _, lost := loseACommit(t, true)
 	bare, err := stock.Txn(t.Context(), c.Addrs(), c.Certs(trust.Gateway))
 	labtest.Must(t, err)
@@ -69,5 +69,8 @@ func TestClientGoIsNotToldThatALostCommitWasRolledBack(t *testing.T) {
 	status, err := bare.GetLockResolver().GetTxnStatus(uint64(lost.StartTS()), 0, lost.Primary())
 	if err == nil && status.IsRolledBack() {
 		t.Error("a commit that was lost is called rolled back")
+	}
+	if !strings.Contains(fmt.Sprint(err), "the outcome is unknown") {
+		t.Errorf("the question about a lost commit got %v, %v", status, err)
 	}
 }

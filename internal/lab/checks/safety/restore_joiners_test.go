@@ -2,7 +2,6 @@ package safety
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -56,21 +55,7 @@ func TestANodeThatJoinedLateIsNotShutOutByARebuildThatARestoreForgot(t *testing.
 	s.write("x", "", "old")
 	s.awaitQuiescence()
 	backup := s.backUp()
-	lost := slices.Clone(s.Stores[:2])
-	late := s.addMachine()
-	late.SetFlag("--advertise", lost[0].Addr)
-	s.must(late.Start())
-	s.awaitLog(late, "duplicate address", 1)
-	late.Kill()
-	for _, n := range lost {
-		n.Kill()
-	}
-	s.mustRun(s.recoverArgs(lost, "--yes")...)
-	late.SetFlag("--advertise", late.Addr)
-	s.must(late.Start())
-	s.nodeID(late)
-	s.mustRun("resume")
-	s.awaitRanges(2)
+	late := s.joinAfterARebuild()
 
 	s.must(late.Stop())
 	s.restore(backup)

@@ -69,21 +69,7 @@ func TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows(t *testing.T) 
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
-	lost := slices.Clone(s.Stores[:2])
-	late := s.addMachine()
-	late.SetFlag("--advertise", lost[0].Addr)
-	s.must(late.Start())
-	s.awaitLog(late, "duplicate address", 1)
-	late.Kill()
-	for _, n := range lost {
-		n.Kill()
-	}
-	s.mustRun(s.recoverArgs(lost, "--yes")...)
-	late.SetFlag("--advertise", late.Addr)
-	s.must(late.Start())
-	s.nodeID(late)
-	s.mustRun("resume")
-	s.awaitRanges(2)
+	late := s.joinAfterARebuild()
 
 	s.must(late.Stop())
 	s.restore(s.backUp())
@@ -147,4 +133,24 @@ func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
 	}
 	s.mustNotTakeFirstWrite(routes, "z", 20*time.Second)
 	s.awaitSaying("wait for node 3", "node remove 3")
+}
+
+// joinAfterARebuild returns a node that took its ID before a rebuild, and joined after it.
+func (s *storage) joinAfterARebuild() *cluster.Node {
+	lost := slices.Clone(s.Stores[:2])
+	late := s.addMachine()
+	late.SetFlag("--advertise", lost[0].Addr)
+	s.must(late.Start())
+	s.awaitLog(late, "duplicate address", 1)
+	late.Kill()
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	late.SetFlag("--advertise", late.Addr)
+	s.must(late.Start())
+	s.nodeID(late)
+	s.mustRun("resume")
+	s.awaitRanges(2)
+	return late
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/stock"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -35,26 +34,13 @@ func (p *payments) madeSince(since time.Duration, byTellers int) error {
 	return nil
 }
 
-// notePayment runs on the teller's goroutine, which it holds up while the tellers take turns.
-func (s *storage) notePayment(ctx context.Context, teller int) {
-	now := int64(s.history.Now())
-	s.paid[teller].Store(now)
-	for ok := true; ok; ok = machine.Sleep(ctx, 20*time.Millisecond) {
-		if since := s.turnsSince.Load(); since == 0 || now <= since {
-			return
-		}
-	}
-}
+func (s *storage) notePayment(teller int) { s.paid[teller].Store(int64(s.history.Now())) }
 
 // awaitPayments records a violation unless every teller, and a gateway that starts now, can pay
 // while the round's faults are in force.
 func (r *round) awaitPayments() {
 	since := r.history.Now()
-	if r.TellersTakeTurns {
-		r.storage.turnsSince.Store(int64(since))
-	}
 	r.awaitUntil(func(context.Context) error { return r.storage.paid.madeSince(since, tellers) })
-	r.storage.turnsSince.Store(0)
 	r.awaitUntil(r.commitAsNewGateway)
 	r.countOperations("payments under a fault", 1)
 	r.note("payments were checked in %.1fs", (r.history.Now() - since).Seconds())

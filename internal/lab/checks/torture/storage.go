@@ -49,8 +49,6 @@ type storage struct {
 	keys  *onekey.Client
 	clock laggingClock
 	paid  payments
-	// turnsSince is zero, unless each teller that has paid since then must wait for the others.
-	turnsSince atomic.Int64
 	// churnMu is held while a step is being forged, and by whoever needs no step to be forged.
 	churnMu sync.Mutex
 	// waitsAreShort is set once shortWaits hold.

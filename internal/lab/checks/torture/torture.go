@@ -81,8 +81,6 @@ type Config struct {
 	Faults   []string  // the only faults to draw, by name; by default, all
 	Progress io.Writer // gets a line for each fault
 
-	// TellersTakeTurns has each teller that has paid wait until a check of payments has ended.
-	TellersTakeTurns bool
 	// GCLifetime, if it is set, has the cluster collect garbage. Otherwise the bank does.
 	GCLifetime time.Duration
 }

@@ -90,7 +90,7 @@ func (s *storage) runBank(ctx context.Context, until <-chan struct{}, underWay f
 		Until:    until,
 		Seed:     s.Seed,
 		Workers:  tellers,
-		Paid:     func(teller int) { s.notePayment(ctx, teller) },
+		Paid:     s.notePayment,
 		Accounts: 100,
 		Rate:     200,
 		Retain:   30 * time.Second,

@@ -3,7 +3,6 @@ package torture
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -14,7 +13,7 @@ const zoneFlags = "--seed 1 --relays 0 --stores 3 --once --duration 20m --longes
 func TestPaymentsGoOnThroughTheLossOfAZone(t *testing.T) {
 	t.Parallel()
 	labtest.NeedNamespaces(t)
-	for _, layout := range []string{"three", "2+2+1 --take-turns"} {
+	for _, layout := range []string{"three", "2+2+1"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
 			flags := zoneFlags + layout
@@ -24,14 +23,4 @@ func TestPaymentsGoOnThroughTheLossOfAZone(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestNoTellerIsStarvedBesideAFarZone(t *testing.T) {
-	knownbug.Expect(t, "starved-transfers", "tellers have made no payment")
-	labtest.NeedNamespaces(t)
-	report := runCommand(t, labtest.Binary(t), zoneFlags+"2+2+1")
-	if report.Violations == 0 {
-		t.Skip("by luck, every teller won a conflict in time, as in about half of all runs")
-	}
-	t.Fatal(report.Problems)
 }

@@ -21,12 +21,10 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/version"
 )
-
-// oldLabVariable names an environment variable with the path of release 0.1.1's meridian-lab.
-const oldLabVariable = "MERIDIAN_LAB_0_1_1"
 
 // releaseWithRawWrites is release 0.1.1 if the environment has it. Otherwise it is this checkout at
 // format level 1, without the refusals of raw writes and of raw bounds.
@@ -191,15 +189,6 @@ func (s *rawScene) expectCopies(prefix string, want map[string]string) {
 	}
 }
 
-// operate repeats a command until it succeeds.
-func (s *rawScene) operate(binary string, args ...string) {
-	s.t.Helper()
-	labtest.Must(s.t, s.await(func() error {
-		_, err := s.run(binary, args...)
-		return err
-	}))
-}
-
 func (s *rawScene) install(binary string, nodes ...*cluster.Node) {
 	s.t.Helper()
 	for _, n := range nodes {
@@ -230,26 +219,31 @@ func (s *rawScene) hasBound(bound string) (has bool) {
 	return has
 }
 
-func startRawScene(t *testing.T) *rawScene {
-	old := releaseWithRawWrites(t)
-	c := labtest.Start(t, cluster.Config{Binary: old, TLS: true, Stores: 3, Ranges: 2})
-	certs, err := client.LoadCertificates(c.Certs(trust.Admin))
-	labtest.Must(t, err)
-	router, err := client.NewRouter(c.Addrs(), client.WithTLS(certs.CoordinatorTLS()))
-	labtest.Must(t, err)
-	t.Cleanup(router.Close)
+func startRawScene(t *testing.T, config cluster.Config) *rawScene {
+	c := labtest.Start(t, config)
 	s := &rawScene{
-		rollout: rollout{Cluster: c, t: t, old: old, next: labtest.Binary(t)},
-		router:  router, db: labtest.DBAs(t, c, trust.Admin), model: map[string]string{},
+		rollout: rollout{Cluster: c, t: t, old: config.Binary, next: labtest.Binary(t)},
+		model:   map[string]string{},
 	}
-	s.operate(old, "pause")
+	s.connect()
+	s.operate(s.old, "pause")
 	return s
+}
+
+// connect gives the scene new clients.
+func (s *rawScene) connect() {
+	router, err := stock.Router(s.Addrs(), s.Certs(trust.Admin))
+	labtest.Must(s.t, err)
+	s.t.Cleanup(router.Close)
+	s.router = router
+	s.db = labtest.DBAs(s.t, s.Cluster, trust.Admin)
 }
 
 func TestRawKeysThroughAnUpgradeARollbackAndTheirConversion(t *testing.T) {
 	t.Parallel()
 	const rawBound = "accounts/5000"
-	s := startRawScene(t)
+	s := startRawScene(t,
+		cluster.Config{Binary: releaseWithRawWrites(t), TLS: true, Stores: 3, Ranges: 2})
 	ctx := labtest.Context(t)
 	for _, key := range []string{"\x00", "accounts/1000", "accounts/9000", "k00000001/x", "\xff"} {
 		s.put(key, "1")

@@ -1,23 +1,45 @@
 package upgrade
 
 import (
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// mustRun repeats an operator's command until it succeeds.
-func (r *rollout) mustRun(binary string, args ...string) {
+// These name environment variables with the paths of the meridian-lab of releases 0.1.0 and 0.1.1.
+// `make check-upgrade` builds both from the history, and sets them.
+const (
+	firstLabVariable = "MERIDIAN_LAB_0_1_0"
+	oldLabVariable   = "MERIDIAN_LAB_0_1_1"
+)
+
+// realRelease returns the path in one of those variables, and skips the test if there is none.
+func realRelease(t *testing.T, variable string) string {
+	path := os.Getenv(variable)
+	if path == "" {
+		t.Skipf("run `make check-upgrade`, or set %s to that release's meridian-lab", variable)
+	}
+	return path
+}
+
+// operate repeats an operator's command until it succeeds, and returns what it then printed.
+func (r *rollout) operate(binary string, args ...string) (said string) {
 	r.t.Helper()
-	labtest.Must(r.t, r.await(func() error {
-		_, err := r.run(binary, args...)
+	labtest.Must(r.t, r.await(func() (err error) {
+		said, err = r.run(binary, args...)
 		return err
 	}))
+	return said
 }
 
 // rollInOrder takes steps 2 and 3 of docs/upgrading.md, or takes them back.
@@ -28,28 +50,23 @@ func (r *rollout) rollInOrder(binary string) {
 	}
 	for _, n := range nodes {
 		if n.Role == cluster.Store {
-			r.mustRun(binary, "maintenance", "start", "--rack", n.Rack)
+			r.operate(binary, "maintenance", "start", "--rack", n.Rack)
 		}
 		labtest.Must(r.t, r.roll(binary, n))
 		if n.Role == cluster.Store {
-			r.mustRun(binary, "maintenance", "end", "--rack", n.Rack)
+			r.operate(binary, "maintenance", "end", "--rack", n.Rack)
 		}
 	}
 }
 
-// The other tests of this package make their old release from this checkout.
 func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
-	old := os.Getenv(oldLabVariable)
-	if old == "" {
-		t.Skipf("set %s to the path of that release's meridian-lab", oldLabVariable)
-	}
-	r := startRolloutFrom(t, old, labtest.Binary(t))
+	r := startRolloutFrom(t, realRelease(t, oldLabVariable), labtest.Binary(t))
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Must(t, os.WriteFile(backup, r.backUp(r.old), 0o600))
 	for _, binary := range []string{r.next, r.old, r.next} {
 		r.rollInOrder(binary)
 	}
-	r.mustRun(r.next, "upgrade", "finalize", "--yes")
+	r.operate(r.next, "upgrade", "finalize", "--yes")
 	r.expectStatus("use format level 2")
 	labtest.AwaitNotaries(t, r.Cluster)
 	for _, n := range []*cluster.Node{r.Stores[0], r.Members[0]} {
@@ -58,16 +75,52 @@ func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
 		labtest.Must(t, r.await(r.load.progressed()))
 	}
 
+	r.restoreMembers(backup)
+	labtest.Must(t, r.await(r.load.progressed()))
+	r.expectStatus("use format level 2")
+	r.load.finish(t)
+}
+
+// The benchmarks of 0.1.1 stand for its gateways. They check every answer, and fail at a wrong one.
+func TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback(t *testing.T) {
+	r := startRolloutFrom(t, realRelease(t, oldLabVariable), labtest.Binary(t))
+	ctx, stop := context.WithCancel(t.Context())
+	var gateways sync.WaitGroup
+	defer gateways.Wait()
+	defer stop()
+	for _, load := range []string{
+		"timestamps --gateways=4 --rate=500", "bank --workers=2 --rate=50 --accounts=50",
+	} {
+		gateways.Go(func() {
+			args := strings.Fields("bench " + load + " --duration=20s --addr " + r.AddrFlag())
+			args = append(args, "--certs", r.Certs(trust.Gateway))
+			for ctx.Err() == nil {
+				bench := exec.CommandContext(labtest.Context(t), r.old, args...)
+				said, err := bench.CombinedOutput()
+				t.Logf("%s:\n%s", load, said)
+				if err != nil {
+					t.Errorf("%s: %v", load, err)
+					return
+				}
+			}
+		})
+	}
+	for _, binary := range []string{r.next, r.old, r.next} {
+		r.rollInOrder(binary)
+	}
+	r.load.finish(t)
+}
+
+// restoreMembers wipes every member, and starts the group again from a backup.
+func (r *rollout) restoreMembers(backup string) {
+	t := r.t
 	for _, n := range r.Members {
 		labtest.Must(t, n.Wipe())
 	}
 	first := r.Members[0]
-	r.mustRun(r.next, "restore", backup, "--name", first.Name, "--data", first.DataDir(),
+	r.operate(r.next, "restore", backup, "--name", first.Name, "--data", first.DataDir(),
 		"--switched-off", "a,b,c", "--yes")
 	for _, n := range r.Members {
 		labtest.Must(t, n.Start())
 	}
-	labtest.Must(t, r.await(r.load.progressed()))
-	r.expectStatus("use format level 2")
-	r.load.finish(t)
 }

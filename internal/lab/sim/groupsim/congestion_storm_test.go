@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // congestionStorm puts nothing back, but has every ordinary fault that can raise a doubt. So its
@@ -89,3 +91,12 @@ func runCongestionStorm(seed uint64, trace io.Writer) []string {
 }
 
 func TestCongestionStorms(t *testing.T) { eachSeed(t, *seeds/20, runCongestionStorm) }
+
+func TestTwoMembersServeDespiteASlowDiskAndLoss(t *testing.T) {
+	knownbug.Expect(t, "slow-disk-and-loss", "a majority does not serve")
+	violations := runCongestionStorm(88100027, nil)
+	if violations == nil {
+		t.Skip("this seed no longer shows the bug: search for another before closing it")
+	}
+	t.Fatal(violations)
+}

@@ -111,6 +111,7 @@ func (s *copyStorm) endCopy() {
 	}
 }
 
+//suite:long
 func TestRollStormsWithACopy(t *testing.T) {
 	eachSeed(t, *seeds/100, func(seed uint64, trace io.Writer) []string {
 		s := &copyStorm{rollStorm: &rollStorm{World: New(seed, []int{3, 5, 3}[seed%3])}}

@@ -256,7 +256,8 @@ func (s *hardStorm) tidy() {
 func (s *hardStorm) hasSoleVoter() bool {
 	return len(s.checker.members.Voters()) == 1 || s.count(func(m *Member) bool {
 		if m.node != nil && m.serving.Leads() {
-			return fewestVoters(m.node.RecoveryInfo(m.time()).Log) == 1
+			// A frozen node must not be told the time, or its clock would go back when it thaws.
+			return fewestVoters(m.node.RecoveryInfo(m.node.Time).Log) == 1
 		}
 		return s.isMember(m) && fewestVoters(m.disk) == 1
 	}) > 0

@@ -98,6 +98,7 @@ func (s *storm) removeOrTakeBack(m *Member, leastVoters int) {
 	}
 }
 
+//suite:long
 func TestHarsh(t *testing.T) {
 	for mode, leastVoters := range map[string]int{"fixed": 0, "two": 2, "one": 1} {
 		t.Run(mode, func(t *testing.T) {

@@ -182,27 +182,6 @@ func TestALargeEntryIsNotSentAgainForEachHeartbeat(t *testing.T) {
 	})
 }
 
-// Release 0.1.0 knows nothing of pieces, so it must be sent whole logs and whole states.
-func TestAMemberThatCannotFetchIsSentWholeStates(t *testing.T) {
-	play(t, 3, func(s scene) {
-		a, b, c := s.three()
-		records := s.storeLargeState()
-		s.watch = func(m *Member, ready leadership.Ready) {
-			for i, message := range ready.Messages {
-				ready.Messages[i].Fetches = m != a
-				summed := message.Evidence != nil && message.Evidence.Committed != nil
-				if message.ToAddr == a.listed().Addr && (summed || message.Offer != nil) {
-					t.Fatalf("%s sends a what it cannot read", m.name)
-				}
-			}
-		}
-		s.powerCut(a, b, c)
-		s.mustAllHave(records, 2*time.Second)
-		s.powerCut(a)
-		s.mustAllHave(records, 2*time.Second)
-	})
-}
-
 // These are hard storms in which every state travels in pieces, over links of a limited speed. The
 // checker compares the members' records at every index.
 func TestALargeStateOutlastsHardStorms(t *testing.T) {

@@ -109,15 +109,7 @@ func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 		s.Isolate(a)
 		disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
 		s.Run(6 * time.Second)
-		s.runAhead()
-		s.handOver(c)
-		s.Run(100 * time.Millisecond)
-		b.PutBackDisk(disks[0])
-		c.PutBackDisk(disks[1])
-		clear(s.checker.log)
-		s.powerCut(b, c)
-		s.letOnlyStand(a)
-		s.Heal()
+		s.putBackAfterRunningAhead(a, b, c, disks)
 		s.mustServe(2 * time.Second)
 		if s.Leader() != a {
 			t.Fatal("the member that kept the time does not lead")
@@ -190,15 +182,7 @@ func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 			a.Freeze(8*time.Second, stopClocks)
 			disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
 			s.Run(9 * time.Second)
-			s.runAhead()
-			s.handOver(c)
-			s.Run(100 * time.Millisecond)
-			b.PutBackDisk(disks[0])
-			c.PutBackDisk(disks[1])
-			clear(s.checker.log)
-			s.powerCut(b, c)
-			s.letOnlyStand(a)
-			s.Heal()
+			s.putBackAfterRunningAhead(a, b, c, disks)
 			s.mustServe(2 * time.Second)
 			if s.Leader() != a {
 				t.Fatal("the member that was paused does not lead")
@@ -302,4 +286,18 @@ func (s scene) growAndPutBack(voters []*Member, late *Member) {
 		s.rollBack(m, disks[i])
 	}
 	s.Run(5 * time.Second)
+}
+
+// putBackAfterRunningAhead has b and c give timestamps that are ahead, puts their disks back, and
+// then lets only a stand for election.
+func (s scene) putBackAfterRunningAhead(a, b, c *Member, disks []leadership.Log) {
+	s.runAhead()
+	s.handOver(c)
+	s.Run(100 * time.Millisecond)
+	b.PutBackDisk(disks[0])
+	c.PutBackDisk(disks[1])
+	clear(s.checker.log)
+	s.powerCut(b, c)
+	s.letOnlyStand(a)
+	s.Heal()
 }

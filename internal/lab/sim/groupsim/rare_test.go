@@ -168,6 +168,7 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64, trace io.Writer)
 	workers.Wait()
 }
 
+//suite:long
 func TestHardStorms(t *testing.T) {
 	var mu sync.Mutex
 	seedsThatReached := map[string]int{}

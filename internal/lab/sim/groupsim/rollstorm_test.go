@@ -181,6 +181,7 @@ func (s *rollStorm) finish() {
 	}
 }
 
+//suite:long
 func TestRollStorms(t *testing.T) {
 	if *seed >= 0 {
 		if v := runRollStorm(uint64(*seed), os.Stdout).Violations(); v != nil {

@@ -25,6 +25,7 @@ const maxShown = 5
 
 func TestStorms(t *testing.T) { runStorms(t, Storm, *seeds) }
 
+//suite:long
 func TestUpgradeStorms(t *testing.T) { runStorms(t, UpgradeStorm, *seeds/2) }
 
 func runStorms(t *testing.T, run func(uint64, io.Writer) *World, seeds uint64) {

@@ -142,6 +142,8 @@ func TestNoMajorityIsLeftAlone(t *testing.T) {
 
 // After any mix of faults and orders, once the faults end, the cluster heals and then stays still,
 // with nothing left reserved.
+//
+//suite:long
 func TestRandomScenarios(t *testing.T) {
 	// Each of these once found a bug.
 	all := []uint64{85, 144, 384, 411, 436, 700, 998, 1442, 7104, 8551}

@@ -334,18 +334,13 @@ func TestFeedGivesOutNoOlderOrForgedRoute(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, w.failure)
 		}
 	}
-	for _, state := range []string{
+	mustHaveReached(t, reached,
 		"a route given out by the feed",
 		"an edition made from patches alone",
 		"an edition that fails its quorum check",
 		"a refused answer of the feed",
 		"a gateway whose memory is full",
-	} {
-		t.Logf("%7d times: %s", reached[state], state)
-		if reached[state] == 0 {
-			t.Errorf("no seed reached %s", state)
-		}
-	}
+	)
 }
 
 func TestEachRuleOfTheFeedIsMissedWhenTakenOut(t *testing.T) {

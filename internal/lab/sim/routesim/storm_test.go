@@ -24,7 +24,7 @@ func TestStormGivesOutNoOlderRoute(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, w.failure)
 		}
 	}
-	for _, state := range []string{
+	mustHaveReached(t, reached,
 		"a restart on a full disk",
 		"a restart on an old or cloned disk",
 		"a restart on a torn or lost file",
@@ -34,12 +34,7 @@ func TestStormGivesOutNoOlderRoute(t *testing.T) {
 		"an answer from what was synced",
 		"a page from before a purge",
 		"a leader that dies between committing a purge and applying it",
-	} {
-		t.Logf("%7d times: %s", reached[state], state)
-		if reached[state] == 0 {
-			t.Errorf("no seed reached %s", state)
-		}
-	}
+	)
 }
 
 func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
@@ -146,5 +141,15 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 			m.File = "internal/placement/" + m.File
 			m.CaughtBy(t, "./internal/lab/sim/routesim", "TestScript|TestStorm")
 		})
+	}
+}
+
+func mustHaveReached(t *testing.T, reached map[string]int, states ...string) {
+	t.Helper()
+	for _, state := range states {
+		t.Logf("%7d times: %s", reached[state], state)
+		if reached[state] == 0 {
+			t.Errorf("no seed reached %s", state)
+		}
 	}
 }

@@ -1,0 +1,129 @@
+package txn
+
+// This file gets a transaction that keeps losing conflicts its turn. Package turn has the rule.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/turn"
+)
+
+const (
+	// lossesBeforeQueueing is explained, with its measurements, in journal/turns.md.
+	lossesBeforeQueueing = 2
+	// turnPatience bounds one wait for a turn. The transaction then tries anyway, and keeps its
+	// seniority.
+	turnPatience = 10 * time.Second
+	// turnCallTimeout leaves room for a round trip to a far zone. A silent node is not waited for.
+	turnCallTimeout = turn.MaxWait + 200*time.Millisecond
+)
+
+// contender is what the tries of one transaction have in common.
+type contender struct {
+	// seniority is the start timestamp of the first try that lost, or 0.
+	seniority uint64
+	losses    int
+	// places has the keys for which it may have a place, by their node's address.
+	places map[string][]turn.Key
+	// hasTurn says that it was first in all its queues after its last loss.
+	hasTurn bool
+}
+
+// lose notes that a try has lost a conflict, and waits for the transaction's turn if it is due one.
+func (c *contender) lose(ctx context.Context, t *Txn) {
+	db := t.snapshot.db
+	if c.losses == 0 {
+		c.seniority = uint64(t.StartTS())
+	}
+	c.losses++
+	c.hasTurn = false
+	if c.losses < lossesBeforeQueueing {
+		return
+	}
+	// A place must outlast the wait for the other nodes' answers, and then the next try.
+	life := turn.MaxWait + 2*time.Since(t.began)
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	for ctx.Err() == nil {
+		places, err := db.placesFor(ctx, t.sortedKeys())
+		if err != nil {
+			return
+		}
+		for addr := range places {
+			delete(c.places, addr)
+		}
+		c.leave(db) // These nodes no longer lead any of its keys.
+		c.places = places
+		asked := time.Now()
+		answers := db.askForTurns(ctx, c.seniority, life, places)
+		if !slices.Contains(answers, turn.Waiting) {
+			c.hasTurn = !slices.Contains(answers, turn.Refused)
+			return
+		}
+		sleep(ctx, turn.MaxWait/2-time.Since(asked)) // Only a faulty node says so this early.
+	}
+}
+
+// leave gives all places up, in the background. One that is not reached expires.
+func (c *contender) leave(db *DB) {
+	if len(c.places) == 0 {
+		return
+	}
+	seniority := c.seniority
+	places := c.places
+	c.places = nil
+	for addr := range places {
+		places[addr] = nil
+	}
+	db.cleanUp(func(ctx context.Context) { db.askForTurns(ctx, seniority, 0, places) })
+}
+
+// placesFor groups keys by the addresses of the nodes that are thought to lead them.
+func (db *DB) placesFor(ctx context.Context, keys [][]byte) (map[string][]turn.Key, error) {
+	places := map[string][]turn.Key{}
+	for _, key := range keys[:min(len(keys), turn.MaxKeys)] {
+		route, err := db.rangeOf(key)(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if replicas := db.leaders.order(route); len(replicas) > 0 {
+			places[replicas[0].Addr] = append(places[replicas[0].Addr], turn.KeyOf(key))
+		}
+	}
+	return places, nil
+}
+
+// askForTurns asks all nodes side by side. A node that gives no answer counts as having refused, as
+// does one of an older release.
+func (db *DB) askForTurns(
+	ctx context.Context, seniority uint64, life time.Duration, places map[string][]turn.Key,
+) (answers []turn.Answer) {
+	ctx, cancel := context.WithTimeout(ctx, turnCallTimeout)
+	defer cancel()
+	answered := make(chan turn.Answer, len(places))
+	for addr, keys := range places {
+		request := turn.Request{Seniority: seniority, Life: life, Keys: keys}
+		go func() { answered <- db.askForTurn(ctx, addr, request) }()
+	}
+	for range places {
+		answers = append(answers, <-answered)
+	}
+	return answers
+}
+
+func (db *DB) askForTurn(ctx context.Context, addr string, request turn.Request) turn.Answer {
+	conn, err := db.nodes.at(addr)
+	if err != nil {
+		return turn.Refused
+	}
+	reply := new(kvrpcpb.KvPair)
+	err = conn.Invoke(ctx, turn.Method, &kvrpcpb.KvPair{Value: request.Encode()}, reply)
+	if err != nil || len(reply.Value) != 1 {
+		return turn.Refused
+	}
+	return turn.Answer(reply.Value[0])
+}

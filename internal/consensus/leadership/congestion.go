@@ -1,0 +1,90 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// The usual waits suit a network that delivers promptly or not at all. Behind a full queue, answers
+// come seconds late, with gaps between them, and each gap looks like a failure. But a new term does
+// not shorten the queue, and the range reports that it calls for lengthen it. So while a member
+// keeps getting late answers, it waits for congestedPatience before it does anything that costs a
+// term: to step down, to stand, or to take a floor.
+//
+// This only puts off steps that may be taken at any time, so nothing here bears on safety. What
+// counts as a contact or a lease stays the same. journal/congested-members.md has the figures.
+
+const (
+	// An answer is late if it has taken lateMargin more than twice the usual round trip, or longer
+	// than maxRoundTrip.
+	lateMargin = 100 * time.Millisecond
+	// A late answer adds lateCost to a leaky bucket, which drains in real time. The link is
+	// congested while that holds over mostLateness. Only one answer in each lateSpacing counts,
+	// since a process that wakes from a pause gives and reads many at once.
+	lateSpacing    = 100 * time.Millisecond
+	lateCost       = time.Second
+	mostLateness   = 3 * time.Second
+	latenessMemory = 8 * time.Second
+
+	congestedPatience = 3 * time.Second
+)
+
+// lateness is the leaky bucket of one peer's late answers.
+type lateness struct {
+	countedAt, emptyAt time.Duration
+	// usual is the least recent round trip, as of notedAt. It rises like that of lag.go.
+	usual, notedAt time.Duration
+}
+
+func (l *lateness) note(now, roundTrip time.Duration) {
+	l.usual = min(l.usual+(now-l.notedAt)/usualRises, roundTrip)
+	l.notedAt = now
+	isLate := roundTrip > min(2*l.usual+lateMargin, maxRoundTrip)
+	if isLate && now-l.countedAt >= lateSpacing {
+		l.countedAt = now
+		l.emptyAt = min(max(l.emptyAt, now)+lateCost, now+latenessMemory)
+	}
+}
+
+// isCongested says that a peer keeps answering late, and so is probably there even if it is silent.
+func (n *Node) isCongested(p *peer) bool {
+	return n.silence(p) < congestedPatience && p.lateness.emptyAt-n.Now > mostLateness
+}
+
+// needsCongestedVoters says that this member has a majority with those, and none without.
+func (n *Node) needsCongestedVoters() bool {
+	if !slices.ContainsFunc(n.peers, n.isCongested) {
+		return false // This runs for every message, so the usual case is kept cheap.
+	}
+	isPrompt := func(p *peer) bool { return n.up(p) && n.admitted(p) && !n.isCongested(p) }
+	isThere := func(p *peer) bool { return isPrompt(p) || (n.admitted(p) && n.isCongested(p)) }
+	voters := n.otherVoters()
+	return n.isMajorityWith(voters, isThere) && !n.isMajorityWith(voters, isPrompt)
+}
+
+// ridesOutCongestion says that a majority has lately followed this leader, however slowly.
+func (n *Node) ridesOutCongestion() bool {
+	return n.needsCongestedVoters() && n.Now-n.followedAt() < 2*congestedPatience
+}
+
+// tickRaft sends the leader's heartbeats. Under congestion it leaves out the rest of Raft's tick,
+// which would make the leader step down (CheckQuorum).
+func (n *Node) tickRaft() {
+	if !n.ridesOutCongestion() || !n.fitToLead() || n.raft.BasicStatus().LeadTransferee != 0 {
+		n.raft.Tick()
+		return
+	}
+	// Raft has no call for this, and takes the message only from one of its own threads.
+	n.stepRaft(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+// awaitsCongestedVoters says that every voter is there, but that some are slow. Once all of them
+// have answered, no floor is needed (doubt.go).
+func (n *Node) awaitsCongestedVoters() bool {
+	isAway := func(p *peer) bool { return !n.admitted(p) || (!n.up(p) && !n.isCongested(p)) }
+	voters := n.otherVoters()
+	return slices.ContainsFunc(voters, n.isCongested) && !slices.ContainsFunc(voters, isAway)
+}

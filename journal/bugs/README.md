@@ -1,0 +1,340 @@
+# The bugs
+
+Each entry says how a bug showed, its cause, its fix, what that cost, and its test. A title describes
+the bug as it was found, and all are fixed except any in [the README](../../README.md#known-issues).
+[The lessons](../lessons.md) give the few causes behind many of them.
+
+## Timestamps and elections
+
+- [binary-names](binary-names.md): an etcd key or a service safe point was lost if its name was not UTF-8.
+- [blocked-log](blocked-log.md): a log that nobody reads stops Raft.
+- [bouncing-leader](bouncing-leader.md): leadership keeps moving, because whoever leads is slow.
+- [change-while-stopping](change-while-stopping.md): a leader that was stopping could undo its last change.
+- [commits-behind-tcp](commits-behind-tcp.md): timestamps fell 7 s behind the clock, because a lossy link stalled every commit.
+- [creeping-queue](creeping-queue.md): a queue in the network came to pass for the path, until timestamps collapsed.
+- [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
+- [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.
+- [floor-ends-reserve](floor-ends-reserve.md): two seconds without a leader stop timestamps until the storage nodes return.
+- [keepers-in-one-zone](keepers-in-one-zone.md): the loss of the largest zone stops timestamps.
+- [late-election-old-time](late-election-old-time.md): the first timestamps after a pause were as old as the pause.
+- [lone-voter-clock](lone-voter-clock.md): one wrong date puts timestamps ahead for good.
+- [misdelivery](misdelivery.md): a message that reached the wrong member deafened it, or stopped the leader.
+- [pause-lag](pause-lag.md): time lags for minutes after a pause, and then jumps.
+- [regroup-full-disk](regroup-full-disk.md): with one full disk, a regrouping gets only one attempt.
+- [regroup-large-log](regroup-large-log.md): no leader after a power cut, if a log was slow to send.
+- [removal-as-disk-fills](removal-as-disk-fills.md): removing a member that is down, just as another's disk fills, stops the group.
+- [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
+- [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
+- [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.
+- [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.
+- [unapplied-demotion](unapplied-demotion.md): a deposed leader passed the quorum check.
+- [vote-back](vote-back.md): a member that was paused stays without its vote for up to a minute.
+
+## Members with old disks or memory
+
+- [boot-dir-on-disk](boot-dir-on-disk.md): a rollback marker that was put back with its disk verified that disk.
+- [leader-put-back-quickly](leader-put-back-quickly.md): a leader that is put back within a second gives old timestamps.
+- [members-rolled-back](members-rolled-back.md): members that are all put back to one snapshot repeat IDs, and are not obeyed.
+- [memory-rolled-back](memory-rolled-back.md): a member that is put back with its memory loses commits, and time goes back.
+- [only-voter-copied](only-voter-copied.md): two copies of an only voter both lead.
+- [only-voter-old-disk](only-voter-old-disk.md): an only voter on an old disk regroups with empty learners.
+- [outgrown-peers](outgrown-peers.md): a founder on an old disk leads a second group.
+- [overwritten-roll](overwritten-roll.md): members on old disks replaced the keepers' roll.
+- [pause-hides-rollback](pause-hides-rollback.md): two kinds of pause hid a member that was put back.
+- [put-back-earlier-process](put-back-earlier-process.md): a follower panics if it is put back to before its last restart.
+- [put-back-successors-clock](put-back-successors-clock.md): a voter that is put back takes the successor's time, and supports the deposed leader.
+- [put-back-unchecked](put-back-unchecked.md): a lying relay, or a paused leader, lets a leader that was put back give old timestamps.
+- [put-back-voter](put-back-voter.md): a voter that is put back forgets what happened during another member's short cut.
+- [rare-rollbacks](rare-rollbacks.md): a voter that was put back elected a leader that lacked commits.
+- [restart-hides-terms](restart-hides-terms.md): a member that is put back with its memory, and then restarted, lets a fence repeat.
+- [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
+- [two-old-while-growing](two-old-while-growing.md): two old disks of five lose commits while only three members vote.
+
+## `recover` and `restore`
+
+- [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.
+- [disk-lost-across-restore](disk-lost-across-restore.md): after a slow restore, the ranges of a lost disk wait for an operator.
+- [first-node-after-restore](first-node-after-restore.md): the first storage node cannot join a restored cluster.
+- [forgotten-dead-node](forgotten-dead-node.md): one dead node that a restore forgot stops all its ranges.
+- [hasty-recovery](hasty-recovery.md): a recovery ended a regrouping that was under way, and was not finished.
+- [id-beyond-horizon](id-beyond-horizon.md): a restore could give a new node's ID again.
+- [name-reused-after-restore](name-reused-after-restore.md): a restore forgot which names had been removed.
+- [named-survivor](named-survivor.md): a restore serves old data after a true `--switched-off`.
+- [no-witness-left](no-witness-left.md): old data is served once every witness of the newer data is gone.
+- [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
+- [recover-at-stranger](recover-at-stranger.md): `recover` could ask a member that had never been added, and was refused.
+- [recover-beside-live](recover-beside-live.md): `recover` starts a second group beside a majority that the operator can reach.
+- [recover-unreached-majority](recover-unreached-majority.md): `recover` beside a majority that nobody can reach starts a second group.
+- [removed-keepers](removed-keepers.md): `node remove` lets a replaced majority serve timestamps again.
+- [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
+- [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
+- [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
+- [restore-floor](restore-floor.md): timestamps go back across a restore under slow wall clocks.
+- [restore-lead-adds-up](restore-lead-adds-up.md): restores in quick succession made timestamps go back, with every clock right.
+- [restore-old-address](restore-old-address.md): after a restore, a running node kept the address and labels of the backup.
+- [restore-reused-address](restore-reused-address.md): after a restore, a node at a retired node's address is refused.
+- [restore-revocations](restore-revocations.md): a restore lets a certificate back in that was revoked after the backup.
+- [restore-slow-clocks](restore-slow-clocks.md): timestamps go back if every machine has a slow clock at a restore.
+- [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
+- [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
+- [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.
+- [shut-out-on-roll](shut-out-on-roll.md): a second rebuild could let in the nodes that the first gave up.
+- [stale-voucher](stale-voucher.md): a member that knew its disk to be old vouched for a recovery.
+- [uncommitted-first-roll](uncommitted-first-roll.md): a recovery trusts a first roll that bound nobody.
+- [undrained-retired-node](undrained-retired-node.md): after a restore, `drain --cancel` kept a node that takes no replica.
+- [unmounted-newcomer](unmounted-newcomer.md): after a restore, an empty node kept a newer node from its own address.
+- [unmounted-witness](unmounted-witness.md): an empty node in a witness's place let a rebuilt range serve old data.
+- [unnamed-nodes-return](unnamed-nodes-return.md): nodes that a rebuild gave up without naming them return after a restore.
+- [vacated-route](vacated-route.md): a healthy range never gets its route back after `recover`.
+
+## `range recover`
+
+- [cached-lost-outcome](cached-lost-outcome.md): after `range recover`, a client stays stuck at a lock whose outcome it had cached.
+- [client-go-status-after-rebuild](client-go-status-after-rebuild.md): `client-go` was told that a lost commit was rolled back.
+- [consent-beyond-plan](consent-beyond-plan.md): `--accept-total-loss` covered keys that the confirmed plan had not listed so.
+- [fast-clock](fast-clock.md): one fast clock ends the wait of `range recover` early.
+- [outdated-confirmation](outdated-confirmation.md): a node that had just been shut out could answer a waiting request.
+- [plan-outlasts-restore](plan-outlasts-restore.md): `range recover` went on after a restore, and emptied keys that its plan had kept.
+- [rebuild-lost-lock](rebuild-lost-lock.md): half of a transfer commits after `range recover` has ended.
+- [rebuild-old-route](rebuild-old-route.md): `range recover` rebuilt from an abandoned replica, and deleted the current one.
+- [rebuild-revives-transaction](rebuild-revives-transaction.md): a transaction that was rolled back commits after `range recover`, without its other keys.
+- [rebuild-starved](rebuild-starved.md): `range recover` never ends while leadership moves more often than every 45 s.
+- [rebuild-unlisted-key](rebuild-unlisted-key.md): a rebuild lost a write to a key that it did not list.
+- [rebuild-unnamed-node](rebuild-unnamed-node.md): `range recover` gave up a node that nobody had named, and emptied its keys.
+- [rebuilt-epoch-back](rebuilt-epoch-back.md): a second rebuild set a key's epoch back.
+- [refused-in-outage](refused-in-outage.md): some requests are not served in the first 40 s of an outage of the coordinator.
+- [remove-unrouted](remove-unrouted.md): `node remove` gave up a range's majority for good.
+- [status-after-rebuild](status-after-rebuild.md): a lost commit was called rolled back.
+- [suspended-range](suspended-range.md): a range that was suspended whole wakes with its lease.
+- [wide-rebuild](wide-rebuild.md): `range recover` never finishes for a wide span.
+- [wide-survey](wide-survey.md): after a wide loss, `range recover` sends gigabytes in each survey.
+
+## Storage nodes with old disks or memory
+
+- [displaced-notary](displaced-notary.md): an old disk at its notary's address was accepted, and served old data.
+- [fifth-voter](fifth-voter.md): an old disk does not ask a learner that has become the fifth voter.
+- [forgotten-attestation](forgotten-attestation.md): a storage node that is killed forgets that a peer has just verified its disk.
+- [fourth-voter](fourth-voter.md): a write beside a promotion was on only two disks of four.
+- [killed-while-starting](killed-while-starting.md): a node that was killed as it started then waited for a dead peer.
+- [late-answers](late-answers.md): a node that is put back with its memory takes an old answer for a new read.
+- [later-voters-term](later-voters-term.md): an old disk votes again in a term that only a later voter remembers.
+- [leaving-voter](leaving-voter.md): a write beside a removal is lost with two bad disks of four.
+- [lost-node-returned](lost-node-returned.md): an old disk did not wait for a lost node that had been taken back.
+- [manifest-hole](manifest-hole.md): one damaged file made a storage node serve old data as current.
+- [node-memory-rolled-back](node-memory-rolled-back.md): a storage node that is put back with its memory elects a stale leader.
+- [old-list-recovery](old-list-recovery.md): an old disk does not ask a voter that joined after it was copied.
+- [only-voter-early](only-voter-early.md): a range of one voter answers a write before it is countersigned.
+- [outgrown-range](outgrown-range.md): two bad disks bring back the three voters that a range of five once had.
+- [stranded-seats](stranded-seats.md): two ordinary faults leave nodes without their notaries, and stop every range.
+
+## Ranges' elections, splits and merges
+
+- [deaf-leader](deaf-leader.md): a node whose port was blocked stopped the idle ranges that it led.
+- [early-commit](early-commit.md): a crash in a large turn gave a range two leaders.
+- [endless-splits](endless-splits.md): a range that no bound divides is split without end.
+- [huge-bound](huge-bound.md): a range that 0.1.0 split at a key of over 256 KiB has no route.
+- [learner-resends](learner-resends.md): a leader sends a learner the same entries again, as fast as it can.
+- [leaving-leader-deadlock](leaving-leader-deadlock.md): a range stops for good under a leader that has been removed.
+- [leftover-without-routes](leftover-without-routes.md): without routes, one leftover replica stopped keys for good.
+- [long-split-key](long-split-key.md): a split at a long key made ranges that the coordinator could never know.
+- [merged-leftover](merged-leftover.md): a leftover replica kept a range from electing a leader.
+- [old-tombstone](old-tombstone.md): a tombstone of release 0.1.0 can leave a range with two live voters stopped.
+- [outage-election](outage-election.md): without the coordinator, a range could take many elections to find a leader.
+- [outgoing-leader](outgoing-leader.md): an outgoing leader handed over to the same lagging voter for ever.
+- [refusal-loop](refusal-loop.md): a follower that held an entry back made its leader resend without pause.
+- [removal-forgotten](removal-forgotten.md): two healthy voters of a range never elected a leader after a removal.
+- [repeated-split](repeated-split.md): each repeat of a split reads the whole range again.
+- [skipped-split](skipped-split.md): a replica was deleted with the data of a range that it had yet to split off.
+- [stranger-without-route](stranger-without-route.md): without a route, a voter ignored the only replica that it could elect.
+- [unaware-voter](unaware-voter.md): a range elects nobody, because its new voter takes itself for a learner.
+- [withheld-vote](withheld-vote.md): a range of five elects nobody, because of a voter that has been removed.
+
+## A storage node's disk, memory and loop
+
+- [bulk-removal](bulk-removal.md): removing a replica stopped its node, or crashed it.
+- [copy-index](copy-index.md): one incoming copy could fill a node's memory, and eight its disk.
+- [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
+- [deleted-space](deleted-space.md): deleting large values frees no disk.
+- [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
+- [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
+- [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.
+- [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.
+- [install-stall](install-stall.md): catching up with one full range stops a node for seconds.
+- [kept-logs](kept-logs.md): a node's return makes the others load all that it missed.
+- [lock-search](lock-search.md): abandoned locks in a full range stop a node's reads.
+- [lock-versions](lock-versions.md): to find a key's value, the loop reads every version that only locked it.
+- [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
+- [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
+- [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
+
+## Transactions, scans and garbage collection
+
+- [empty-key-reverse-scan](empty-key-reverse-scan.md): a reverse scan repeated its keys without end.
+- [forgotten-resolver](forgotten-resolver.md): a resolver is told that a collected commit was rolled back.
+- [gc-half-transaction](gc-half-transaction.md): moving the safe point rolled back half of an acknowledged transfer.
+- [gc-repeated-commit](gc-repeated-commit.md): a committed transfer was told to run again.
+- [gc-stuck](gc-stuck.md): the search for old versions cannot be stopped, and falls behind.
+- [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
+- [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
+- [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
+- [safe-point-of-stock-nodes](safe-point-of-stock-nodes.md): the safe point moved although nobody resolved locks.
+- [starved-transfers](starved-transfers.md): a transfer could lose every conflict for a minute.
+- [suffixed-bound](suffixed-bound.md): a reverse scan left out a key at a bound that clients misread.
+- [timestamp-without-time](timestamp-without-time.md): a transaction that started at 1 was told that committed keys do not exist.
+- [timestamp-zero](timestamp-zero.md): a transaction was told that committed keys do not exist.
+
+## Raw keys and `DeleteRange`
+
+- [delete-range-half-transaction](delete-range-half-transaction.md): a DeleteRange lost acknowledged writes outside its span.
+- [delete-range-not-done](delete-range-not-done.md): `DeleteRange` of `txnkv` can return no error, and delete nothing.
+- [delete-range-refused-per-range](delete-range-refused-per-range.md): a repeated DeleteRange is refused once for each range whose leader has moved.
+- [delete-range-stops-old-learner](delete-range-stops-old-learner.md): during an upgrade, a `DeleteRange` beside a move stopped a node of 0.1.0.
+- [drop-without-copies](drop-without-copies.md): `meridian raw drop` deletes raw keys whose copies are gone.
+- [late-delete-range](late-delete-range.md): a late copy of a transactional DeleteRange destroyed later commits.
+- [late-first-try](late-first-try.md): a raw write of unknown outcome arrived after its caller had repeated it.
+- [raw-bound-scans](raw-bound-scans.md): `GC` and transactional scans fail across a long raw bound.
+- [raw-bounds](raw-bounds.md): rules and splits at raw keys were put elsewhere.
+- [raw-swap](raw-swap.md): a raw write that was sent again took effect twice.
+
+## Repair and placement
+
+- [adopted-copy-dropped](adopted-copy-dropped.md): a finished copy was thrown away after an outage of the coordinator.
+- [adopted-move-in-rack](adopted-move-in-rack.md): after a failover, a move within a rack gave that rack two voters of four.
+- [compressed-move](compressed-move.md): ranges that compress well are never repaired or drained.
+- [copy-grants](copy-grants.md): the grants for copies can keep a repair from finishing.
+- [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
+- [dead-replica-unreported](dead-replica-unreported.md): a dead replica on a node that stalls is never reported.
+- [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
+- [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
+- [extra-voter-in-pause](extra-voter-in-pause.md): in a pause, an interrupted move leaves its range with an extra voter.
+- [large-rack](large-rack.md): nothing is repaired after the loss of a rack with most of the nodes.
+- [long-repair-wait](long-repair-wait.md): with a `repair_wait` of a day, a dead replica on a live node is never replaced.
+- [maintenance-amid-move](maintenance-amid-move.md): a move could put a majority on nodes that were in maintenance.
+- [maintenance-without-routes](maintenance-without-routes.md): maintenance was allowed for any nodes while routes were missing.
+- [misread-labels](misread-labels.md): labels and lists are silently misread.
+- [move-beside-dead](move-beside-dead.md): a move left a range without a majority while one node was down.
+- [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.
+- [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
+- [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
+- [slow-copies](slow-copies.md): repair never finishes over slow links.
+- [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
+- [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
+- [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
+
+## Our clients, and routes
+
+- [detour-misses-new-relay](detour-misses-new-relay.md): a `Router` that had lost the members never heard of a new relay.
+- [busiest-gateways-lookups](busiest-gateways-lookups.md): a busy gateway's lookups waited for minutes.
+- [detour-stranded-member](detour-stranded-member.md): one member that was cut off starved a Router behind a relay.
+- [false-overload](false-overload.md): our client says that it is overloaded while few calls wait.
+- [finalized-behind-a-relay](finalized-behind-a-relay.md): finalizing makes a gateway ban its honest relay.
+- [full-frames-skip-relays](full-frames-skip-relays.md): a busy gateway's lookups skipped the relays, and waited for seconds.
+- [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
+- [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
+- [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
+- [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
+- [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**
+- [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
+- [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
+- [relay-handshakes](relay-handshakes.md): gateways ask a relay for revocations every 22 s, for ever.
+- [rollback-stops-relayed-gateways](rollback-stops-relayed-gateways.md): after a revocation, a member of 0.1.0 stops gateways that reach only relays.
+- [router-cluster](router-cluster.md): a gateway took routes from another cluster.
+- [router-cut-off-member](router-cut-off-member.md): a `Router` followed the list of a member that was cut off.
+- [router-ignores-relays](router-ignores-relays.md): a `Router` that reached only relays got no routes.
+- [router-seed-reused](router-seed-reused.md): a `Router` failed for good once its seed's address had another certificate.
+- [router-starts-behind-relay](router-starts-behind-relay.md): a `Router` that had never reached a member heard of no other relay.
+- [second-word-not-sought](second-word-not-sought.md): a Router that started through a relay could never use the members.
+- [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
+
+## PD's and TiKV's clients
+
+- [async-batch-get-hangs](async-batch-get-hangs.md): an asynchronous `BatchGet` whose context ends can block a connection for good.
+- [empty-store-address](empty-store-address.md): new stock clients could not use a range that named a forgotten node.
+- [etcd-foreign-cluster](etcd-foreign-cluster.md): etcd's client, given only its own members, read and wrote another cluster.
+- [forwarded-scan](forwarded-scan.md): a scan of all routes failed unless it was sent to the leader.
+- [gzip-never-served](gzip-never-served.md): `client-go` with its gzip option is never served.
+- [http-dot-key](http-dot-key.md): PD's HTTP API answered the key "." with the range of the empty key.
+- [http-foreign-cluster](http-foreign-cluster.md): PD's HTTP client, given only its own member, was answered by another cluster.
+- [http-list-overlap](http-list-overlap.md): a list of PD's HTTP API could have two routes for one key.
+- [http-old-route](http-old-route.md): after `recover`, PD's HTTP API gave a route whose epoch had gone back.
+- [oversized-batch](oversized-batch.md): one message of over 16 MiB fails other callers' writes.
+- [refusals-retried](refusals-retried.md): `client-go` repeated some refused requests for 40 s.
+- [relay-only-reads](relay-only-reads.md): `txnkv` behind a relay worked for two minutes, and then its reads failed.
+- [reverse-scan-first-range](reverse-scan-first-range.md): a reverse scan of `client-go` fails if its range is just then merged into the first.
+- [snapshot-keeps-outcomes](snapshot-keeps-outcomes.md): a snapshot of `txnkv` that is moved back can read half a transaction.
+- [stock-forgets-relays](stock-forgets-relays.md): a stock client that reaches no member forgets its other relays.
+- [stock-old-timestamp](stock-old-timestamp.md): PD's client can return an old timestamp, or 0.
+- [stock-reused-address](stock-reused-address.md): etcd's client and PD's HTTP client use another cluster that has taken an address.
+- [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
+- [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
+- [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.
+
+## Certificates and revocation
+
+- [cert-issue-race](cert-issue-race.md): two runs of `cert issue` left a key and a certificate that did not match.
+- [expired-connection](expired-connection.md): an open connection outlasts its certificate's expiry.
+- [expiring-authority](expiring-authority.md): nothing warned of an authority that expired before its certificates.
+- [foreign-revocations](foreign-revocations.md): a cluster took over another cluster's revocations, for good.
+- [missed-finalizing](missed-finalizing.md): servers that were cut off at finalizing keep gateways on the shared secret.
+- [new-node-joins-thief](new-node-joins-thief.md): a new storage node joined a revoked member's cluster, and endorsed it.
+- [operator-believes-revoked](operator-believes-revoked.md): an operator's command goes to a revoked member.
+- [renewal-missed-by-handshake](renewal-missed-by-handshake.md): a connection just after a renewal could get the old certificate.
+- [revoked-member-alone](revoked-member-alone.md): a process that hears no honest member believes a revoked one.
+- [revoked-member](revoked-member.md): a revoked member went on giving timestamps.
+- [revoked-router](revoked-router.md): our client's Router believed a revoked member or storage node.
+- [shared-serial](shared-serial.md): revoking a certificate also revoked another issuer's.
+- [stolen-secret](stolen-secret.md): the secret for proofs outlasts a member's revocation.
+- [thief-names-cluster](thief-names-cluster.md): a revoked member led a new gateway into another cluster.
+
+## Stolen certificates and hostile requests
+
+- [cut-roster](cut-roster.md): a thief hid the members from gateways by filling the roster.
+- [declared-size](declared-size.md): one copy to each node stopped every range for good.
+- [false-leader-stall](false-leader-stall.md): two changes of membership made a node apply everything in one turn.
+- [false-lock](false-lock.md): a stolen `store` certificate undoes a transaction that has no key in its ranges.
+- [false-merge](false-merge.md): a stolen store certificate read and changed ranges of which it had no replica.
+- [foreign-pairs](foreign-pairs.md): a stolen `store` certificate adds keys of other ranges to a scan or a batch read.
+- [forged-chain](forged-chain.md): a forged chain of certificates cost a member 150 handshakes.
+- [former-replica](former-replica.md): a thief keeps a gateway's traffic for a range that has left its node.
+- [frozen-neighbour](frozen-neighbour.md): a false leader froze a neighbouring range for good.
+- [heartbeat-lists](heartbeat-lists.md): one certificate's heartbeats filled the leader.
+- [hidden-streams](hidden-streams.md): one malformed header switched off the limits on memory.
+- [inherited-interval](inherited-interval.md): honest gateways had to keep the interval that a liar had earned.
+- [kept-log-hog](kept-log-hog.md): one false follower uses up a node's reads of kept logs.
+- [label-patterns](label-patterns.md): a gateway's regular expressions filled the leader.
+- [leader-with-path](leader-with-path.md): a relay had a member refuse a lookup for good.
+- [nested-request](nested-request.md): one request killed any member or storage node.
+- [pausing-relay](pausing-relay.md): a stolen `relay` certificate slows gateways by pausing them now and then.
+- [peer-panics](peer-panics.md): one message killed a storage node, at every later start too.
+- [planted-route](planted-route.md): a stolen `store` certificate has `client-go` send it the requests for every range.
+- [planted-write](planted-write.md): a thief's timestamp makes `recover` and `restore` refuse on an honest node's word.
+- [poisoned-prewrite](poisoned-prewrite.md): one small prewrite destroyed a range.
+- [query-flood](query-flood.md): large route queries got past a member's limit on scans.
+- [question-flood](question-flood.md): one certificate's questions got past a storage node's limits.
+- [relay-as-gateway](relay-as-gateway.md): a stolen relay certificate caused a handover from one host.
+- [relay-metrics](relay-metrics.md): a relay could switch off the leader's metrics.
+- [relay-redirect](relay-redirect.md): a relay's redirect passed for a member's answer.
+- [split-flood](split-flood.md): a false leader filled a node's memory with splits.
+- [squatted-roster](squatted-roster.md): a thief kept an honest relay's entry in the roster.
+- [state-bloat](state-bloat.md): one store certificate swelled the members' state until a reboot stopped timestamps.
+- [thief-decides-transaction](thief-decides-transaction.md): a stolen `store` certificate undoes a commit in a range that is not its own.
+- [thief-holds-repair](thief-holds-repair.md): one store certificate holds up all repair.
+- [unended-request](unended-request.md): requests that grow when decoded escaped the limits on memory.
+- [unordered-copy](unordered-copy.md): a node installed a copy on its sender's word.
+
+## What operators are told
+
+- [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
+- [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
+- [foreign-cluster-advice](foreign-cluster-advice.md): after a mistaken `init`, every node advised discarding its data.
+- [healthy-too-soon](healthy-too-soon.md): `status` said HEALTHY while ranges broke their rule.
+- [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
+- [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
+- [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.
+- [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
+- [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.
+- [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.
+- [slow-handover](slow-handover.md): a handover that took place was reported as refused.
+- [swapped-address-advice](swapped-address-advice.md): two nodes that swapped addresses were each told to remove the other.
+- [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.
+- [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.

@@ -1,0 +1,45 @@
+# A manual of half the length
+
+The documents had grown to 52,500 words, because each fix had added its sentence to some page. We
+rewrote them around the reader's tasks, and moved what only a developer needs to the packages. They
+now have about 24,000 words, with the same promises.
+
+## The problem
+
+A reader met "roll", "notary" and "floor" pages before their definitions. P4 was one sentence of
+promise and ten lines of exceptions. Figures from three sets of builds stood on four pages, and the
+changelog hid its upgrade steps among some 300 entries. The list of settings had gone stale
+unnoticed: it said twelve, and there were fourteen.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Shorten each sentence, and keep every fact on its page. | That is how the pages had become riddles. Not tried again. |
+| Rename and merge pages, as into one on security and one on testing. | Weighed only. Error messages, alerts and over 100 lines of code cite the present names, some from released programs. |
+| Move the fine print to the journal. | Weighed only. The journal is history, and nobody keeps it current. |
+| **Keep the names, choose by reader, and move the rest beside its code.** | Chosen. |
+
+## Where things went
+
+| what | where it is now |
+|---|---|
+| Measured figures | `docs/performance.md` |
+| Frames between servers, calls and lookups; the bytes of proofs and of the route feed | The `doc.go` of `client/fastlane`, `client/proof` and `client/routefeed` |
+| The limits on one certificate | The `doc.go` of `internal/port` and `internal/store` |
+| The placement simulator's flags and report | The `doc.go` of `placesim` |
+| The storage node's table of mechanisms, and the client's tuning numbers | Dropped. The source files explain them. |
+| The changelog's list of each bug of 0.1.1 | [The index of bugs](bugs/README.md) |
+
+About 4,000 of the words that left the manual were moved to `doc.go` files, and not saved.
+
+## What went wrong, and what is unproven
+
+The first draft had 22,100 words, and had cut too much. A second pass over the old pages put back
+1,400, such as whom `--switched-off` asks for, and how to write a key on the command line. A third,
+along the rows of `check/PROMISES.md`, found promises that had been cut with the mechanism beside
+them: that a drain which cannot fit is refused, and that the loss of a rack stops no range amid
+moves.
+
+The model that rewrote the pages also compared them with the old ones and with `check/PROMISES.md`.
+No newcomer has tried them.
