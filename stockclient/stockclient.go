@@ -16,6 +16,7 @@ package stockclient
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
@@ -26,16 +27,29 @@ var errClosed = errors.New("the client has been closed")
 // WrapPD returns PD's client with timestamp calls that are safe to cancel. life is the context with
 // which the client was made. Use only the result from then on, also to close it.
 func WrapPD(life context.Context, client pd.Client) pd.Client {
-	life, end := context.WithCancelCause(life)
-	return pdClient{Client: client, life: life, end: end}
+	return pdClient{Client: client, life: &lifetime{ctx: life}}
+}
+
+// lifetime ends before the client does, whose end sets off the same bug.
+type lifetime struct {
+	// ctx is the parent of the client's context. Another child of it would not do, since Go cancels
+	// a context's children in no fixed order.
+	ctx      context.Context
+	isClosed atomic.Bool
+}
+
+func (l *lifetime) err() error {
+	if l.isClosed.Load() {
+		return errClosed
+	}
+	return context.Cause(l.ctx)
 }
 
 // call is a request for a timestamp that runs with a context which never ends. The client's own
 // deadlines end one that has been abandoned.
 type call struct {
-	ctx context.Context
-	// life ends before the client does, whose end sets off the same bug.
-	life context.Context
+	ctx  context.Context
+	life *lifetime
 	// done is closed once the rest is set.
 	done              chan struct{}
 	physical, logical int64
@@ -49,7 +63,7 @@ func (c *call) Wait() (physical, logical int64, err error) {
 	case <-c.ctx.Done():
 		return 0, 0, c.ctx.Err()
 	}
-	if err := context.Cause(c.life); err != nil {
+	if err := c.life.err(); err != nil {
 		return 0, 0, err
 	}
 	return c.physical, c.logical, c.err
@@ -57,8 +71,7 @@ func (c *call) Wait() (physical, logical int64, err error) {
 
 type pdClient struct {
 	pd.Client
-	life context.Context
-	end  context.CancelCauseFunc
+	life *lifetime
 }
 
 func (p pdClient) begin(
@@ -99,6 +112,6 @@ func (p pdClient) GetMinTS(ctx context.Context) (physical, logical int64, err er
 }
 
 func (p pdClient) Close() {
-	p.end(errClosed)
+	p.life.isClosed.Store(true)
 	p.Client.Close()
 }
