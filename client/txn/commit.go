@@ -79,6 +79,9 @@ type commit struct {
 }
 
 func (c *commit) run(ctx context.Context) (client.Timestamp, error) {
+	if c.txn.outgrewID {
+		return 0, errOutgrewID
+	}
 	keys := c.txn.sortedKeys()
 	c.primary = keys[0]
 	c.mayBeLocked = map[string][][]byte{}

@@ -19,7 +19,7 @@ var (
 	// again from its start, as DB.Update does.
 	ErrConflict = errors.New("the transaction conflicts with another")
 	// ErrUndetermined says that a transaction may have been committed. Do not run it again before
-	// DB.TxnStatus, or a read of one of its keys, has shown that it was not.
+	// DB.StatusOf, or a read of one of its keys, has shown that it was not.
 	ErrUndetermined = errors.New("the outcome of the transaction is undetermined")
 	// ErrTooOld says that garbage collection has passed a snapshot or a transaction. Unless the
 	// error is also ErrUndetermined, nothing was written. Begin a new transaction.

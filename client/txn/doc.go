@@ -11,7 +11,7 @@
 // (package turn).
 //
 // Every write ends in one of three ways. With no error, it is committed. With ErrUndetermined, it
-// may be committed, and DB.TxnStatus tells which. With any other error, it never will be.
+// may be committed, and DB.StatusOf tells which. With any other error, it never will be.
 //
 // # The protocol
 //

@@ -11,7 +11,7 @@ import (
 )
 
 // A payment must not be made twice, so one whose commit has no answer is looked up first.
-func ExampleDB_TxnStatus() {
+func ExampleDB_StatusOf() {
 	ctx := context.Background()
 	db, err := txn.Open(ctx, []string{"127.0.0.1:2379"})
 	if err != nil {
@@ -31,7 +31,7 @@ func ExampleDB_TxnStatus() {
 		return
 	}
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		status, err := db.TxnStatus(ctx, last.StartTS(), last.Primary())
+		status, err := db.StatusOf(ctx, last.ID())
 		if err != nil {
 			log.Fatal(err)
 		}

@@ -24,59 +24,12 @@ import (
 	"github.com/ledgerline/meridian/client"
 )
 
-// State says how far a transaction has come.
-type State int
-
-const (
-	// Pending is a transaction whose lock is alive. Ask again: a lock that its client has left
-	// expires within seconds.
-	Pending State = iota
-	// Committed is final.
-	Committed
-	// RolledBack is final. The transaction has written nothing, and can be run again.
-	RolledBack
-)
-
-func (s State) String() string { return [...]string{"pending", "committed", "rolled back"}[s] }
-
-// Status is what a transaction's primary key says of it.
-type Status struct {
-	State State
-	// CommitTS is 0 unless the transaction is committed.
-	CommitTS client.Timestamp
-}
-
 // errForgotten says that a primary key has no record of a transaction, and may have collected it.
 var errForgotten = fmt.Errorf("%w: it began below the GC safe point", ErrUndetermined)
 
 // ActionRolledBackAcrossRebuild is how a storage node tells this client that a transaction counts
 // as rolled back, but that `meridian range recover` may have lost its commit.
 const ActionRolledBackAcrossRebuild kvrpcpb.Action = 7001
-
-var errRebuilt = fmt.Errorf("%w: `meridian range recover` has rebuilt its primary key",
-	ErrUndetermined)
-
-// TxnStatus says how a transaction has ended, as after ErrUndetermined. It takes the results of
-// Txn.StartTS and Txn.Primary, and any DB can be asked. Any other key than the primary can give a
-// false "rolled back". It rolls the transaction back if its primary lock is absent or has expired.
-//
-// It returns ErrUndetermined if garbage collection or a rebuild may have removed a commit's record.
-func (db *DB) TxnStatus(
-	ctx context.Context, startTS client.Timestamp, primary []byte,
-) (Status, error) {
-	now, err := db.Timestamp(ctx)
-	if err != nil {
-		return Status{}, err
-	}
-	status, action, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
-		PrimaryKey: primary, LockTs: uint64(startTS), CurrentTs: uint64(now),
-		RollbackIfNotExist: true,
-	})
-	if action == ActionRolledBackAcrossRebuild {
-		return Status{}, errRebuilt
-	}
-	return status, err
-}
 
 // askPrimary also returns what the question has done to the transaction.
 func (db *DB) askPrimary(
@@ -91,6 +44,7 @@ func (db *DB) askPrimary(
 		case err != nil:
 			return err
 		case reply.Error.GetTxnNotFound() != nil:
+			action = kvrpcpb.Action_LockNotExistDoNothing
 			return nil // The prewrite of the primary key may still be on its way.
 		case strings.HasPrefix(reply.Error.GetAbort(), "the outcome is unknown"):
 			return errForgotten

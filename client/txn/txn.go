@@ -21,6 +21,8 @@ type Txn struct {
 	began time.Time
 	// writes is by key.
 	writes map[string]*kvrpcpb.Mutation
+	// hasID is set by ID, and outgrewID by the write of another key after that.
+	hasID, outgrewID bool
 
 	// hasEnded is set by Commit or Rollback, with the other two.
 	hasEnded bool
@@ -55,7 +57,7 @@ func (t *Txn) Rollback() {
 	}
 }
 
-// StartTS is the timestamp of the transaction's snapshot, and also its ID.
+// StartTS is the timestamp of the transaction's snapshot. No other transaction has it.
 func (t *Txn) StartTS() client.Timestamp { return t.snapshot.ts }
 
 // CommitTS is the timestamp from which the transaction's writes are seen. It is 0 unless Commit has
@@ -69,6 +71,19 @@ func (t *Txn) Primary() []byte {
 	}
 	return nil
 }
+
+// ID returns what DB.StatusOf needs. Call it after the last write, since another key could become
+// the primary: Commit fails if one is added. A transaction without writes has the empty ID.
+func (t *Txn) ID() ID {
+	t.hasID = true
+	if len(t.writes) == 0 {
+		return ""
+	}
+	return makeID(t.StartTS(), t.Primary())
+}
+
+var errOutgrewID = errors.New(
+	"the transaction has gained a key since Txn.ID was called: call that after the last write")
 
 // Put sets a key's value. Like Delete and Lock, it panics if the transaction has ended.
 func (t *Txn) Put(key, value []byte) { t.write(kvrpcpb.Op_Put, key, notNil(bytes.Clone(value))) }
@@ -87,6 +102,9 @@ func (t *Txn) Lock(key []byte) {
 func (t *Txn) write(op kvrpcpb.Op, key, value []byte) {
 	if t.hasEnded {
 		panic("txn: a write after Commit would be lost: begin a new transaction")
+	}
+	if t.hasID && t.writes[string(key)] == nil {
+		t.outgrewID = true
 	}
 	t.writes[string(key)] = &kvrpcpb.Mutation{Op: op, Key: notNil(bytes.Clone(key)), Value: value}
 }

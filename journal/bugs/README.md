@@ -179,6 +179,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
 - [safe-point-of-stock-nodes](safe-point-of-stock-nodes.md): the safe point moved although nobody resolved locks.
 - [starved-transfers](starved-transfers.md): a transfer could lose every conflict for a minute.
+- [status-at-other-key](status-at-other-key.md): `TxnStatus` called a committed payment rolled back, at a key that it had only read.
 - [suffixed-bound](suffixed-bound.md): a reverse scan left out a key at a bound that clients misread.
 - [timestamp-without-time](timestamp-without-time.md): a transaction that started at 1 was told that committed keys do not exist.
 - [timestamp-zero](timestamp-zero.md): a transaction was told that committed keys do not exist.
@@ -233,6 +234,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
+- [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**
 - [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
 - [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
@@ -268,6 +270,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
 - [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.
+- [wrapped-client-gives-zero](wrapped-client-gives-zero.md): PD's wrapped client gave timestamp 0, with no error, when its gateway shut down.
 
 ## Certificates and revocation
 

@@ -138,7 +138,7 @@ func TestEachGuardOfALostCommitIsMissedWhenRemoved(t *testing.T) {
 		"no mark": {asks, " TxnStatus has a verdict", node,
 			"status.Action = txn.ActionRolledBackAcrossRebuild",
 			"_ = txn.ActionRolledBackAcrossRebuild"},
-		"the mark is ignored": {asks, " TxnStatus has a verdict", "client/txn/locks.go",
+		"the mark is ignored": {asks, " TxnStatus has a verdict", "client/txn/status.go",
 			"action == ActionRolledBackAcrossRebuild {", "action == -1 {"},
 		"no refusal": {asks, "GetTxnStatus has a verdict", node,
 			"status.Error = mayBeLost(req.LockTs)", ""},

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,13 +81,28 @@ func (a *access) commitLock(position []byte, l *lock, commitTS uint64) {
 	a.Newest = max(a.Newest, commitTS)
 }
 
+// ofSecondary is the value of a rollback record that has replaced a secondary lock. Such a record
+// is no verdict, since it may follow from a rebuild that has lost the primary's commit. Every other
+// rollback record is empty, as are all that older releases wrote.
+const ofSecondary = "s"
+
 // rollBack frees the key from a transaction that has not committed there, and records that, so that
 // a late prewrite is refused.
 func (a *access) rollBack(position []byte, startTS uint64) {
-	if a.lockOf(startTS, position) != nil {
+	var record []byte
+	if l := a.lockOf(startTS, position); l != nil {
 		a.remove(pebbleKey(position, kindLock))
+		if !bytes.Equal(l.Key, l.PrimaryLock) {
+			record = []byte(ofSecondary)
+		}
 	}
-	a.set(timedKey(position, kindRollback, startTS), nil)
+	a.set(timedKey(position, kindRollback, startTS), record)
+	a.changedBytes -= len(record) // Replicas of all releases must end a step at the same key.
+}
+
+func (a *access) rolledBackAsSecondary(position []byte, startTS uint64) bool {
+	record, _ := a.stored(timedKey(position, kindRollback, startTS))
+	return string(record) == ofSecondary
 }
 
 func (a *access) rolledBack(position []byte, startTS uint64) bool {
