@@ -5,8 +5,8 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// grpc-go's own pool has no size between 32 KiB and 1 MiB, so an unread answer could hold 32 times
-// what the meter charges for it. With every power of two, it holds less than twice as much.
+// grpc-go's own pool has no size between 32 KiB and 1 MiB, so a request that waits to be passed on
+// could hold 32 times its length. With every power of two, it holds less than twice as much.
 //
 // The pool is global, and grpc-go allows it to be replaced only before main begins.
 func init() {

@@ -21,7 +21,8 @@
 //
 //   - Connections. A full port takes them from the identity that has the most (conns.go).
 //   - Memory for unfinished requests and unread answers (memory.go). For gRPC, meter.go works that
-//     out from the HTTP/2 frames that pass, and codec.go bounds what decoding may add.
+//     out from the HTTP/2 frames that pass, and codec.go bounds what decoding may add. For HTTP,
+//     httpmeter.go counts the bytes that arrive.
 //   - Concurrent calls of the costly methods (concurrency.go).
 //
 // A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a
@@ -50,7 +51,7 @@
 //     MiB on all of an identity's. Unread answers may take 256 MiB, or 384 MiB at a storage node.
 //     The first 64 KiB of a connection are free, or 2 KiB of a fast lane session's answers. Beyond
 //     a limit, the identity's largest connection is closed.
-//   - Compressed requests count at their unpacked size. Two of over 32 KiB are unpacked at once,
+//   - Requests count at their unpacked and decoded size. Two of over 32 KiB are unpacked at once,
 //     and each identity has two places in that queue.
 //   - Requests for over 64 timestamps get 64 million a second in the whole cluster, in equal
 //     shares. Of the leader's 262 million a second, one relay's polls get at most 160 million, and

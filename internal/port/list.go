@@ -62,6 +62,8 @@ type transportStream interface {
 }
 
 func (s *meteredServerStream) recvList(l *listMessage) error {
+	// The handler has handed on the requests of the last list, and charges each by itself.
+	s.call.update(func(s *meteredStream) { s.excessBytes = 0 })
 	stream := grpc.ServerTransportStreamFromContext(s.Context()).(transportStream)
 	var prefix [messagePrefixBytes]byte
 	if err := stream.ReadMessageHeader(prefix[:]); err != nil {

@@ -98,7 +98,7 @@ func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
 func (p *Port) GRPC() net.Listener { return p.route(true, "PRI ") }
 
 // HTTP returns the listener for a server made by NewHTTPServer. Call it before Serve.
-func (p *Port) HTTP() net.Listener { return p.route(true, httpPrefixes...) }
+func (p *Port) HTTP() net.Listener { return httpListener{p.route(true, httpPrefixes...)} }
 
 // Magic returns the listener for connections that open with these four bytes, which are consumed.
 // Each is a *tls.Conn, or in plaintext has the methods of a *net.TCPConn. Checking its role, with

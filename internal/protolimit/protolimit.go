@@ -5,7 +5,7 @@
 // few megabytes overflow the stack. Go cannot recover from that. And an empty element of a list
 // takes two bytes to send, but a whole struct to keep.
 //
-// So Check walks the encoded bytes first, which allocates nothing, and Excess measures a decoded
+// So Check walks the encoded bytes first, which allocates nothing, and Overhead measures a decoded
 // message so that it can be charged to its sender.
 package protolimit
 
@@ -117,9 +117,15 @@ func holdsWholeNumbers(list []byte, kind protowire.Type) bool {
 	return len(list) == 0 || list[len(list)-1] < continues
 }
 
-// Excess returns how much of a decoded message's overhead is out of proportion to its length. It
-// is zero for nearly every honest message, and for a type that cannot tell its length.
-func Excess(message any) int {
+// Overhead returns what a decoded message takes, apart from the contents of its strings. It is zero
+// for a small message, and for a type that cannot tell its length.
+func Overhead(message any) int { return overheadBeyond(message, 0) }
+
+// Excess returns the part of the Overhead that is out of proportion to the message's length. It is
+// zero for nearly every honest message.
+func Excess(message any) int { return overheadBeyond(message, UsualExpansion) }
+
+func overheadBeyond(message any, expansion int) int {
 	sized, ok := message.(interface{ Size() int })
 	if !ok {
 		return 0
@@ -128,7 +134,7 @@ func Excess(message any) int {
 	if length <= smallBytes {
 		return 0
 	}
-	return max(overheadOf(reflect.ValueOf(message))-UsualExpansion*length, 0)
+	return max(overheadOf(reflect.ValueOf(message))-expansion*length, 0)
 }
 
 // overheadOf counts all that v points to, apart from the contents of strings.

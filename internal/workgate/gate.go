@@ -71,6 +71,7 @@ type Work struct {
 }
 
 // Job is work that needs no goroutine while it waits. Its methods must not block or call the gate.
+// It stays queued after its caller has left, when nobody is charged for it, so it must be small.
 type Job interface {
 	// HasLeft says that nobody waits for the job any more.
 	HasLeft() bool
@@ -188,6 +189,7 @@ func (g *Gate) drain() {
 		for _, job := range due {
 			job.Start()
 		}
+		clear(due)
 	}
 }
 
@@ -212,7 +214,7 @@ func (g *Gate) takeDue(due []Job) (_ []Job, hasMore bool) {
 // Admit returns nil once the calling goroutine may do its work. Otherwise it returns a BusyError at
 // once, or the context's error.
 func (g *Gate) Admit(ctx context.Context, work Work) error {
-	caller := &waitingCaller{ctx, make(chan struct{})}
+	caller := &waitingCaller{ctx.Done(), make(chan struct{})}
 	if _, err := g.Submit(work, caller); err != nil {
 		return err
 	}
@@ -236,12 +238,24 @@ func (g *Gate) Await(ctx context.Context, work Work) error {
 	return nil
 }
 
-type waitingCaller struct {
-	ctx     context.Context
-	started chan struct{}
+// Departure is the Done channel of a caller's context. A Job keeps this in place of the context,
+// through which all the buffers of a closed connection would stay reachable.
+type Departure <-chan struct{}
+
+// HasLeft implements that method of Job.
+func (d Departure) HasLeft() bool {
+	select {
+	case <-d:
+		return true
+	default:
+		return false
+	}
 }
 
-func (w *waitingCaller) HasLeft() bool { return w.ctx.Err() != nil }
+type waitingCaller struct {
+	Departure
+	started chan struct{}
+}
 
 func (w *waitingCaller) Start() { close(w.started) }
 

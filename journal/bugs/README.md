@@ -291,6 +291,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Stolen certificates and hostile requests
 
+- [closed-connections-keep-answers](closed-connections-keep-answers.md): a member kept the unread answers of closed connections.
 - [cut-roster](cut-roster.md): a thief hid the members from gateways by filling the roster.
 - [declared-size](declared-size.md): one copy to each node stopped every range for good.
 - [false-leader-stall](false-leader-stall.md): two changes of membership made a node apply everything in one turn.
@@ -302,6 +303,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [frozen-neighbour](frozen-neighbour.md): a false leader froze a neighbouring range for good.
 - [heartbeat-lists](heartbeat-lists.md): one certificate's heartbeats filled the leader.
 - [hidden-streams](hidden-streams.md): one malformed header switched off the limits on memory.
+- [http-headers-not-counted](http-headers-not-counted.md): unfinished HTTP requests were not counted against an identity's memory.
 - [inherited-interval](inherited-interval.md): honest gateways had to keep the interval that a liar had earned.
 - [kept-log-hog](kept-log-hog.md): one false follower uses up a node's reads of kept logs.
 - [label-patterns](label-patterns.md): a gateway's regular expressions filled the leader.

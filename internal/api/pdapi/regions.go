@@ -132,9 +132,13 @@ func (p *Placement) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 		out.Header, err = p.answerBootstrapped(ctx, query.Header, func(l *placement.Leader) error {
 			return l.Route(ctx, func(routes *placement.Routes) { answerQuery(routes, query, out) })
 		})
-		done() // Send charges the answer to the caller, and may then wait for it to read.
+		var encoded port.Encoded
 		if err == nil {
-			err = stream.Send(out)
+			encoded, err = port.Encode(out)
+		}
+		done() // SendMsg charges the answer to the caller, and may then wait for it to read.
+		if err == nil {
+			err = stream.SendMsg(encoded)
 		}
 		if err != nil {
 			return err

@@ -240,7 +240,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	caller := httpCaller{r, make(chan [][]byte, 1)}
+	caller := httpCaller{r.Context().Done(), trust.CallerFrom(r.Context()), make(chan [][]byte, 1)}
 	s.Serve(caller, encoded)
 	select {
 	case parts := <-caller.answered:
@@ -252,14 +252,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 type httpCaller struct {
-	request  *http.Request
+	workgate.Departure
+	who      trust.Caller
 	answered chan [][]byte
 }
 
 // Owner has no host, so without TLS other servers do not queue behind their machines' gateways.
 func (c httpCaller) Owner() trust.Owner {
-	return trust.Owner{Caller: trust.CallerFrom(c.request.Context())}
+	return trust.Owner{Caller: c.who}
 }
 
-func (c httpCaller) HasLeft() bool         { return c.request.Context().Err() != nil }
 func (c httpCaller) Answer(parts [][]byte) { c.answered <- parts }
