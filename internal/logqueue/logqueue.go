@@ -3,11 +3,13 @@
 // Raft's loop and the holders of locks write to the log. If standard error is a pipe that nobody
 // reads, or a file on a disk that hangs, such a write would block, and the process would answer
 // health checks while it took no part in elections. So lines wait in a bounded queue, which one
-// goroutine writes out. What does not fit is dropped, and counted.
+// goroutine writes out. What does not fit, or cannot be written, is dropped and counted.
 package logqueue
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -30,6 +32,8 @@ var Stderr = New(os.Stderr)
 type Queue struct {
 	out     io.Writer
 	dropped atomic.Uint64
+	// confirming admits one caller of Confirm at a time, so that many cannot fill the queue.
+	confirming chan struct{}
 
 	mu     sync.Mutex
 	queued []byte
@@ -39,10 +43,13 @@ type Queue struct {
 	writing chan struct{}
 	// unreported counts the lines that were dropped since the log last said so.
 	unreported uint64
+
+	// isTorn says that out has the start of a line, but not its end. Only drain uses it.
+	isTorn bool
 }
 
 // New returns a Queue that writes to out.
-func New(out io.Writer) *Queue { return &Queue{out: out} }
+func New(out io.Writer) *Queue { return &Queue{out: out, confirming: make(chan struct{}, 1)} }
 
 // Write queues a line, or drops it if the queue is full. It never fails.
 func (q *Queue) Write(line []byte) (int, error) {
@@ -66,32 +73,80 @@ func (q *Queue) Write(line []byte) (int, error) {
 
 // drain writes until the queue is empty.
 func (q *Queue) drain() {
-	for {
-		lines, written, dropped := q.take()
-		if written == nil {
-			return
+	for lines, written := q.take(); written != nil; lines, written = q.take() {
+		if unreported := q.noteLoss(q.writeOut(lines)); unreported > 0 {
+			slog.Warn("lines of this log were dropped, because it was not read, or was full",
+				"lines", unreported)
 		}
-		if dropped > 0 {
-			slog.Warn("lines of this log were dropped, because it was not read", "lines", dropped)
-		}
-		_, _ = q.out.Write(lines) // There is nowhere else to report a failure.
 		close(written)
 	}
 }
 
-func (q *Queue) take() (lines []byte, written chan struct{}, dropped uint64) {
+func (q *Queue) take() (lines []byte, written chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lines = q.queued
-	dropped = q.unreported
 	q.writing = q.written
 	q.queued = nil
 	q.written = nil
-	q.unreported = 0
-	return lines, q.writing, dropped
+	return lines, q.writing
 }
 
-// Flush waits until all that was queued before the call has been written, or ctx ends.
+// writeOut returns the number of lines that out has not taken whole.
+func (q *Queue) writeOut(lines []byte) (lost uint64) {
+	newline := []byte("\n")
+	start := 0
+	if q.isTorn {
+		lines = append(newline, lines...)
+		start = len(newline)
+	}
+	n, _ := q.out.Write(lines) // There is nowhere else to report why it failed.
+	if n > 0 {
+		q.isTorn = lines[n-1] != '\n'
+	}
+	return uint64(bytes.Count(lines[max(n, start):], newline))
+}
+
+// noteLoss counts the lines that a write has lost. After a write that lost none, the log can take a
+// warning, so noteLoss returns the earlier losses.
+func (q *Queue) noteLoss(lost uint64) (toReport uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.dropped.Add(lost)
+	q.unreported += lost
+	if lost == 0 {
+		toReport = q.unreported
+		q.unreported = 0
+	}
+	return toReport
+}
+
+var errDropped = errors.New("lines were dropped")
+
+// Confirm calls log, and returns nil only once all that log has queued is written. It first waits
+// for the queue to empty, since a full one would drop that.
+func (q *Queue) Confirm(ctx context.Context, log func()) error {
+	select {
+	case q.confirming <- struct{}{}:
+		defer func() { <-q.confirming }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := q.Flush(ctx); err != nil {
+		return err
+	}
+	before := q.Dropped()
+	log()
+	if err := q.Flush(ctx); err != nil {
+		return err
+	}
+	if q.Dropped() != before {
+		return errDropped
+	}
+	return nil
+}
+
+// Flush waits until all that was queued before the call has been written or dropped, or ctx ends.
 func (q *Queue) Flush(ctx context.Context) error {
 	q.mu.Lock()
 	last := q.written
@@ -110,7 +165,7 @@ func (q *Queue) Flush(ctx context.Context) error {
 	}
 }
 
-// FlushBeforeExit is Flush for a process that is about to end. It says whether the log is read.
+// FlushBeforeExit is Flush for a process that is about to end. It returns false if writes block.
 func (q *Queue) FlushBeforeExit() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), exitWait)
 	defer cancel()

@@ -42,3 +42,36 @@ func TestALogThatIsNotReadDropsItsNewestLinesAndCountsThem(t *testing.T) {
 		}
 	})
 }
+
+// smallDisk takes roomBytes, and then fails.
+type smallDisk struct {
+	content   []byte
+	roomBytes int
+}
+
+func (d *smallDisk) Write(b []byte) (int, error) {
+	n := min(len(b), d.roomBytes-len(d.content))
+	d.content = append(d.content, b[:n]...)
+	if n < len(b) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
+}
+
+func TestALineThatCouldNotBeWrittenIsNotConfirmed(t *testing.T) {
+	disk := &smallDisk{roomBytes: 9}
+	q := New(disk)
+	confirm := func(line string, want bool) {
+		if err := q.Confirm(t.Context(), func() { fmt.Fprintln(q, line) }); (err == nil) != want {
+			t.Errorf("confirming %q gave %v, and the log is %q", line, err, disk.content)
+		}
+	}
+	confirm("first", true)
+	confirm("second", false)
+	confirm("third", false)
+	disk.roomBytes = 100
+	confirm("fourth", true)
+	if string(disk.content) != "first\nsec\nfourth\n" || q.Dropped() != 2 {
+		t.Errorf("the log is %q, and %d lines count as dropped", disk.content, q.Dropped())
+	}
+}

@@ -309,6 +309,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [label-patterns](label-patterns.md): a gateway's regular expressions filled the leader.
 - [leader-with-path](leader-with-path.md): a relay had a member refuse a lookup for good.
 - [nested-request](nested-request.md): one request killed any member or storage node.
+- [page-acts-at-storage-node](page-acts-at-storage-node.md): a page from another site could make storage nodes fence the running group.
 - [pausing-relay](pausing-relay.md): a stolen `relay` certificate slows gateways by pausing them now and then.
 - [peer-panics](peer-panics.md): one message killed a storage node, at every later start too.
 - [planted-route](planted-route.md): a stolen `store` certificate has `client-go` send it the requests for every range.
@@ -331,10 +332,13 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
 - [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
+- [failed-log-write-passes-for-audit](failed-log-write-passes-for-audit.md): actions ran without an audit line once writes to the log failed.
 - [foreign-cluster-advice](foreign-cluster-advice.md): after a mistaken `init`, every node advised discarding its data.
+- [grpc-actions-not-audited](grpc-actions-not-audited.md): an admin's gRPC calls were not in the audit log.
 - [healthy-too-soon](healthy-too-soon.md): `status` said HEALTHY while ranges broke their rule.
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
+- [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.
 - [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.
 - [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
 - [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
-	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -34,7 +33,7 @@ func TestACallIsRepeatedOnlyWhereThatDoesNoHarm(t *testing.T) {
 	} {
 		var calls atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if router.IsAction(r) && calls.Add(1) < 3 {
+			if port.IsAction(r) && calls.Add(1) < 3 {
 				httpjson.WriteError(w, c.failure)
 				return
 			}
@@ -55,7 +54,7 @@ func TestACallOutlastsAnElectionThatOneMemberNeverHearsOf(t *testing.T) {
 	var moves atomic.Int32
 	// The election ends while the member that is cut off holds the request.
 	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if router.IsAction(r) {
+		if port.IsAction(r) {
 			elected.Store(true)
 			httpjson.WriteError(w, httpjson.ErrNoLeader)
 		} else if elected.Load() {
@@ -70,7 +69,7 @@ func TestACallOutlastsAnElectionThatOneMemberNeverHearsOf(t *testing.T) {
 			httpjson.WriteError(w, httpjson.Errorf(http.StatusServiceUnavailable, "busy"))
 			return
 		}
-		if router.IsAction(r) {
+		if port.IsAction(r) {
 			moves.Add(1)
 		}
 		httpjson.WriteJSON(w, http.StatusOK, member.Status{Leader: "b"})
@@ -95,7 +94,7 @@ func TestARefusalAfterATryThatMayHaveBegunIsNoRefusal(t *testing.T) {
 		var calls atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
-			case !router.IsAction(r):
+			case !port.IsAction(r):
 				httpjson.WriteJSON(w, http.StatusOK, member.Status{})
 			case calls.Add(1) == 1:
 				httpjson.WriteError(w, first)

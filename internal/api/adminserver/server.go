@@ -49,7 +49,7 @@ type Server struct {
 func New(member *member.Member, placement *placement.Service, dialer port.Dialer) *Server {
 	dialer.Expect = []trust.Role{trust.Member}
 	s := &Server{member: member, placement: placement, dialer: dialer, peers: dialer.HTTP()}
-	s.router = router.New(member, placement, dialer, s.peers)
+	s.router = router.New(member, placement, s.peers)
 	s.health = health.NewChecker(member, dialer, s.peers, s.keptFromRelays)
 	s.history = s.newHistory()
 	return s

@@ -2,79 +2,58 @@ package router
 
 import (
 	"bytes"
-	"context"
 	"io"
-	"log/slog"
 	"net/http"
 	"regexp"
 	"slices"
-	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/ledgerline/meridian/internal/api/httpjson"
-	"github.com/ledgerline/meridian/internal/logqueue"
+	"github.com/ledgerline/meridian/internal/audit"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
-const (
-	maxRequestBytes = 1 << 20
-	maxAuditedBytes = 2 << 10
-	// auditWait is how long an action waits for its line to be written.
-	auditWait = 5 * time.Second
-)
+const maxRequestBytes = 1 << 20
 
 // audited runs the handler. It logs an action before running it, so that a crash cannot hide one.
 func (do Answer) audited(r *http.Request) (any, error) {
-	if !IsAction(r) {
+	if !port.IsAction(r) {
 		return do(r)
 	}
 	body, err := readBody(r)
 	if err != nil {
 		return nil, err
 	}
-	var value any
-	err = auditDurably(r, string(bytes.TrimSpace(body[:min(len(body), maxAuditedBytes)])))
-	if err == nil {
-		value, err = do(r)
+	action := actionOf(r)
+	if err := action.Begin(r.Context(), plainly(body)); err != nil {
+		return nil, httpjson.Errorf(http.StatusConflict, "%v", err)
 	}
+	value, err := do(r)
 	if err != nil {
-		audit(r, "admin action failed", "why", err)
+		action.Failed(err)
 	}
 	return value, err
 }
 
-// auditDurably returns once an action's line has been written. It first waits for the queue to
-// empty, since a full one would drop that line.
-func auditDurably(r *http.Request, request string) error {
-	ctx, cancel := context.WithTimeout(r.Context(), auditWait)
-	defer cancel()
-	err := logqueue.Stderr.Flush(ctx)
-	if err == nil {
-		audit(r, "admin action", "request", request)
-		err = logqueue.Stderr.Flush(ctx)
-	}
+// actionOf names the original caller, and not a member that has forwarded the request.
+func actionOf(r *http.Request) audit.Action {
+	caller, addr, _ := originalCaller(r)
+	action := port.HTTPActionOf(r)
+	action.Who = caller.String()
+	action.From = addr
+	return action
+}
+
+// plainly returns a body as the decoder reads it, without spaces or needless escapes, so that a
+// search of the log finds a name however it was written. What is not JSON stays as it is.
+func plainly(body []byte) string {
+	plain, err := jsontext.AppendFormat(nil, body)
 	if err != nil {
-		return httpjson.Errorf(http.StatusConflict, "this member's log is not being read, so the "+
-			"action cannot be audited, and was not done: restart whatever collects its standard "+
-			"error, or stop the member")
+		return string(body)
 	}
-	return nil
-}
-
-func IsAction(r *http.Request) bool {
-	return r.Method != http.MethodGet && r.Method != http.MethodHead
-}
-
-// audit logs who made a request, from where, and what it was.
-func audit(r *http.Request, message string, details ...any) {
-	who := []any{
-		"who", CallerOf(r).String(), "from", originOf(r),
-		"what", r.Method + " " + r.URL.RequestURI(),
-	}
-	// Call the log handler directly, which skips the check of the level: --log-level must not be
-	// able to switch the audit log off.
-	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
-	record.Add(append(who, details...)...)
-	slog.Default().Handler().Handle(r.Context(), record)
+	return string(plain)
 }
 
 // readBody returns the request's body, and leaves it to be read again.

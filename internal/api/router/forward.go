@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
@@ -21,7 +22,7 @@ const readCost = time.Millisecond
 // that each think that the other leads.
 func (rt *Router) AtLeader(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !IsAction(r) && !rt.Gate.AdmitRequest(w, r, workgate.Dashboard, readCost) {
+		if !port.IsAction(r) && !rt.Gate.AdmitRequest(w, r, workgate.Dashboard, readCost) {
 			return
 		}
 		_, _, forwarded := originalCaller(r)
@@ -49,7 +50,7 @@ func (rt *Router) forward(w http.ResponseWriter, r *http.Request, leader string)
 	defer cancel()
 	// Give up on a read as soon as there is another leader, since the old one may be frozen. An
 	// action must wait for its answer: it may be the very handover that changes the leader.
-	if !IsAction(r) {
+	if !port.IsAction(r) {
 		go WhenLeaderChanges(ctx, rt.member, leader, cancel)
 	}
 	proxy := httputil.ReverseProxy{

@@ -1,9 +1,8 @@
 // Package router does what every route of a member's HTTP API has in common.
 //
 // Each path is one line in a table of routes, which says who may call it and whether only the
-// leader may answer. Access control, forwarding to the leader, the audit log and the defence
-// against cross-site request forgery (CSRF) all follow from that line, so a handler cannot forget
-// them.
+// leader may answer. Access control, forwarding to the leader and the audit log all follow from
+// that line, so a handler cannot forget them.
 package router
 
 import (
@@ -13,7 +12,6 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/placement"
-	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
@@ -32,17 +30,13 @@ type Router struct {
 
 	member    *member.Member
 	placement *placement.Service
-	dialer    port.Dialer
 	// peers reaches the other members.
 	peers *http.Transport
 }
 
 // New returns a router that forwards requests to the leader through peers.
-func New(
-	member *member.Member, placement *placement.Service, dialer port.Dialer,
-	peers *http.Transport,
-) *Router {
-	return &Router{member: member, placement: placement, dialer: dialer, peers: peers}
+func New(member *member.Member, placement *placement.Service, peers *http.Transport) *Router {
+	return &Router{member: member, placement: placement, peers: peers}
 }
 
 // NewRoute returns the route for a pattern, which callers with one of the roles may use.
@@ -59,20 +53,16 @@ type Route struct {
 	handler http.Handler
 }
 
-// Guard returns the route's handler, behind the checks of the caller's role, the request's origin
-// and its query parameters.
+// Guard returns the route's handler, behind the checks of the caller's role and the request's
+// query parameters.
 func (rt *Router) Guard(route Route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Frame-Options", "DENY")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		caller := CallerOf(r)
-		err := rt.checkOrigin(r)
-		if !caller.Is(route.roles...) {
-			err = httpjson.Errorf(http.StatusForbidden,
+		if caller := CallerOf(r); !caller.Is(route.roles...) {
+			err := httpjson.Errorf(http.StatusForbidden,
 				"%s may not do this: use a certificate with the role %s", caller, route.roles[0])
-		}
-		if err != nil {
-			refusals.Do(func() { audit(r, "admin action denied", "why", err) })
+			actionOf(r).Denied(err)
 			httpjson.WriteError(w, err)
 			return
 		}

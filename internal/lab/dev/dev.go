@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -18,7 +19,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 	"github.com/ledgerline/meridian/internal/lab/checks/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 const (
@@ -56,7 +56,8 @@ func Run(ctx context.Context, config Config) error {
 	c := laid.cluster
 	ranges := laid.ranges
 	defer c.Close()
-	buttonServer := port.NewHTTPServer(buttons{c}.handler())
+	// The members' dashboards call the buttons from another origin, which the handler checks.
+	buttonServer := &http.Server{Handler: buttons{c}.handler()}
 	defer buttonServer.Close()
 	go buttonServer.Serve(listener)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)

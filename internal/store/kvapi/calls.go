@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -152,15 +153,20 @@ func (s *server) KvTxnHeartBeat(
 func (s *server) SplitRegion(
 	ctx context.Context, req *kvrpcpb.SplitRegionRequest,
 ) (*kvrpcpb.SplitRegionResponse, error) {
-	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
-		why := status.Errorf(codes.PermissionDenied,
-			"%s may not split a range: use a certificate with the role admin", caller)
+	refuse := func(why error) (*kvrpcpb.SplitRegionResponse, error) {
 		if req.Context.GetRegionId() == 0 {
 			return nil, why
 		}
 		// client-go asks by itself before a large commit, and would repeat a failed call for 40 s.
 		refusal := tooLarge(req.Context, why)
 		return answer[kvrpcpb.SplitRegionResponse](req.Context, mvcc.Result{}, refusal)
+	}
+	action := port.ActionOf(ctx, "/tikvpb.Tikv/SplitRegion")
+	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
+		why := status.Errorf(codes.PermissionDenied,
+			"%s may not split a range: use a certificate with the role admin", caller)
+		action.Denied(why)
+		return refuse(why)
 	}
 	if reply, err := admit[kvrpcpb.SplitRegionResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
@@ -172,6 +178,9 @@ func (s *server) SplitRegion(
 	}
 	if len(req.SplitKeys) == 0 {
 		return decline[kvrpcpb.SplitRegionResponse]("a split without split_keys")
+	}
+	if err := action.Begin(ctx, req.String()); err != nil {
+		return refuse(status.Error(codes.FailedPrecondition, err.Error()))
 	}
 	bounds := req.SplitKeys
 	for i, key := range bounds {

@@ -2,11 +2,13 @@ package kvapi
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/codes"
 
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -93,9 +95,16 @@ func (s *server) RawBatchDelete(
 	if req.Context.GetRequestSource() != pdext.RawDropSource {
 		return refuseUntimed[kvrpcpb.RawBatchDeleteResponse](noRawWrites)
 	}
+	action := port.ActionOf(ctx, "/tikvpb.Tikv/RawBatchDelete")
 	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
-		return reject[kvrpcpb.RawBatchDeleteResponse](codes.PermissionDenied, caller.String()+
-			" may not drop raw keys: use a certificate with the role admin")
+		why := fmt.Errorf("%s may not drop raw keys: use a certificate with the role admin", caller)
+		action.Denied(why)
+		return reject[kvrpcpb.RawBatchDeleteResponse](codes.PermissionDenied, why.Error())
+	}
+	// The keys are users' data, of which there may be billions, so they are only counted.
+	summary := fmt.Sprintf("%d raw keys of range %d", len(req.Keys), req.Context.GetRegionId())
+	if err := action.Begin(ctx, summary); err != nil {
+		return reject[kvrpcpb.RawBatchDeleteResponse](codes.FailedPrecondition, err.Error())
 	}
 	return write[kvrpcpb.RawBatchDeleteResponse](ctx, s, req)
 }

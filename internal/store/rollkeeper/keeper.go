@@ -18,6 +18,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -87,6 +88,9 @@ func handler[Request any](
 		var request Request
 		var holding roll.Holding
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pdext.MaxOfferBytes)).Decode(&request)
+		if err == nil && trust.CallerFrom(r.Context()).Role == trust.Admin {
+			err = port.HTTPActionOf(r).Begin(r.Context(), fmt.Sprintf("%+v", request))
+		}
 		if err == nil {
 			holding, err = do(request)
 		}
