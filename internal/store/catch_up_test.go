@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -119,5 +120,50 @@ func TestANodesReturnDoesNotFillTheOtherNodesMemory(t *testing.T) {
 	if missed := ranges * mebibytesEach; loaded>>20 > missed/2 {
 		t.Errorf("a node that had missed %d MiB returned, and the others loaded %d MiB of logs "+
 			"into memory at once", missed, loaded>>20)
+	}
+}
+
+// No range's log is long enough to be trimmed, and the ranges are in use, so none quiesces. A node
+// that returns is in the same state while it catches up.
+func TestAwakeRangesDoNotFillANodesMemoryTogether(t *testing.T) {
+	const (
+		ranges        = 8
+		mebibytesEach = 12
+	)
+	c := newCluster(t, 3, ranges)
+	for i := range ranges {
+		c.lead(testKey(i), 1)
+	}
+	leader := c.hostOf(1)
+	away := c.hostOf(3)
+	away.stop()
+	written := map[uint64]uint64{}
+	for i := range ranges {
+		c.putMebibytes(testKey(i), mebibytesEach)
+		leader.inspect(func(n *node) {
+			r := n.replicaAt(testKey(i))
+			n.wake(r).busyUntil = math.MaxInt64
+			written[r.id()] = r.Applied
+		})
+	}
+	loadedBytes := 0
+	leader.inspect(func(n *node) {
+		n.tick()
+		for r := range n.groups.awake {
+			log := r.group.log
+			entries, _ := log.MemoryStorage.Entries(log.lastKept()+1, r.Last+1, math.MaxUint64)
+			loadedBytes += sizeOf(entries)
+		}
+	})
+	if loadedBytes > 64<<20 {
+		t.Errorf("the node holds %d MiB of logs in memory", loadedBytes>>20)
+	}
+
+	away.start()
+	c.await("node 3 catches up", func() bool {
+		return away.count(func(r *replica) bool { return r.Applied >= written[r.id()] }) == ranges
+	})
+	if copied := away.running.Load().Counts.CopiedInBytes.Load(); copied > 0 {
+		t.Errorf("it was sent copies of %d bytes, and not the logs", copied)
 	}
 }

@@ -145,6 +145,26 @@ func TestReplicaWithDeferredEntriesStaysAwake(t *testing.T) {
 	})
 }
 
+func TestANodeWithFullLogsAppliesBeforeItTakesMore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		r.group.logBytes += 2 * maxLoadedLogBytes // This stands for other ranges' entries.
+		defer func() { r.group.logBytes -= 2 * maxLoadedLogBytes }()
+		n.unloadLogs()
+		n.applyNow(r, r.committed())
+		for range 2 {
+			commit(new(raftpb.Entry))
+			commit(new(raftpb.Entry))
+			if r.Last != r.Applied+1 {
+				t.Errorf("it has taken %d entries of two, and should take one", r.Last-r.Applied)
+			}
+			n.applyNow(r, r.Last)
+		}
+	})
+}
+
 func TestDeferredEntriesAreBounded(t *testing.T) {
 	if seeded.Replayed(t) {
 		return

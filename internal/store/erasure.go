@@ -12,6 +12,18 @@ type erasure struct {
 	isCompacting bool
 }
 
+// tickErasures compares every second, and not at each deletion, because what a replica stores also
+// shrinks by itself. A compaction frees nothing that an open snapshot can read, and Pebble frees
+// that later.
+func (n *node) tickErasures() {
+	if n.now%ticksPerSecond != 0 {
+		return
+	}
+	for _, r := range n.replicas {
+		n.reclaimErased(r)
+	}
+}
+
 // reclaimErased has a replica's span compacted once commands have deleted half as much as it
 // stores. So a compaction rewrites about as much as it frees. Pebble would go by the size of the
 // tombstones, which is nothing beside that of large values.
@@ -29,7 +41,6 @@ func (n *node) reclaimErased(r *replica) {
 			// Until the range reports again, the planner takes it for as large as it was.
 			r.measured = measurement{}
 			n.reports.add(r)
-			n.reclaimErased(r)
 		}
 	}
 	r.reclaimLog(n.disk)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +15,12 @@ import (
 // Each range keeps up to maxLogBytes of log for a node that is away, and that node's return wakes
 // thousands of ranges at once. So a replica that wakes loads only the entries that it has yet to
 // apply. The older ones can never change, and only a replica that is behind wants them. They stay
-// on the disk, and are read as they are sent.
+// on the disk, and are read as they are sent. The node that returns is sent all of that, and a node
+// whose ranges stay awake beside a dead one gathers as much. So awake replicas leave their applied
+// entries to the disk too, once the node holds many.
+
+// maxLoadedLogBytes is where that begins. It is chosen, not measured.
+const maxLoadedLogBytes = 4 * maxLogBytes
 
 // maxLogReadBytes bounds what a node reads of those entries in one tick, since its loop waits for
 // that. It is as much as one turn sends to a node.
@@ -85,13 +91,8 @@ func (n *node) openLog(r *replica) (_ *raftLog, loadedBytes int, err error) {
 			loaded = append(loaded, entry)
 			continue
 		}
-		size := sizeOf([]*raftpb.Entry{entry})
-		l.keptSizes = append(l.keptSizes, int32(size))
-		l.keptBytes += size
-		if entry.GetTerm() != term {
-			term = entry.GetTerm()
-			l.terms = append(l.terms, entryID{index, term})
-		}
+		l.keep(entry)
+		term = entry.GetTerm()
 	}
 	err = n.disk.Err
 	if err == nil {
@@ -105,6 +106,64 @@ func (n *node) openLog(r *replica) (_ *raftLog, loadedBytes int, err error) {
 		return nil, 0, fmt.Errorf("cannot load the log of range %d: %w", r.id(), err)
 	}
 	return l, sizeOf(loaded), nil
+}
+
+// keep notes the entry after the last kept one, which must be applied.
+func (l *raftLog) keep(entry *raftpb.Entry) {
+	size := sizeOf([]*raftpb.Entry{entry})
+	l.keptSizes = append(l.keptSizes, int32(size))
+	l.keptBytes += size
+	if entry.GetTerm() != l.terms[len(l.terms)-1].term {
+		l.terms = append(l.terms, entryID{entry.GetIndex(), entry.GetTerm()})
+	}
+}
+
+// unload leaves the entries up to an applied index to the disk, and returns the bytes that frees.
+func (l *raftLog) unload(through uint64) (freedBytes int, err error) {
+	if through <= l.lastKept() {
+		return 0, nil
+	}
+	entries, err := l.MemoryStorage.Entries(l.lastKept()+1, through+1, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		l.keep(entry)
+	}
+	return sizeOf(entries), l.Compact(through)
+}
+
+// unloadLogs keeps the awake replicas' logs within maxLoadedLogBytes together, as far as they are
+// applied. The longest go first. The backlogs of copies have a bound of their own (backlog.go).
+func (n *node) unloadLogs() {
+	var loaded []*replica
+	n.loadedLogBytes = 0
+	for r := range n.groups.awake {
+		if r.group.logBytes > 0 && n.backlogStart(r) == math.MaxUint64 {
+			loaded = append(loaded, r)
+			n.loadedLogBytes += r.group.logBytes
+		}
+	}
+	if n.loadedLogBytes <= maxLoadedLogBytes {
+		return
+	}
+	slices.SortFunc(loaded, func(a, b *replica) int { return b.group.logBytes - a.group.logBytes })
+	for _, r := range loaded {
+		freedBytes, err := r.group.log.unload(r.Applied)
+		n.disk.Fail(err)
+		r.group.logBytes -= freedBytes
+		n.loadedLogBytes -= freedBytes
+		if n.loadedLogBytes <= maxLoadedLogBytes {
+			return
+		}
+	}
+}
+
+// mustApplyFirst says that a replica should take no more entries for now. A node that catches up
+// stores them faster than it applies them, and only applied ones can leave its memory. A replica
+// that has applied all it can is never refused, so no range loses its majority by this.
+func (n *node) mustApplyFirst(g *group) bool {
+	return n.loadedLogBytes > maxLoadedLogBytes && g.mayApply()
 }
 
 // lastKept is base if no entry is kept.
@@ -164,17 +223,11 @@ func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry,
 
 // trim drops the entries up to an index, and returns the bytes of those that were in memory.
 func (l *raftLog) trim(through uint64) (loadedBytes int, err error) {
-	if lastKept := l.lastKept(); through > lastKept {
-		gone, err := l.MemoryStorage.Entries(lastKept+1, through+1, ^uint64(0))
-		if err == nil {
-			err = l.Compact(through)
-		}
-		if err != nil {
-			return 0, err
-		}
-		loadedBytes = sizeOf(gone)
+	loadedBytes, err = l.unload(through)
+	if err != nil {
+		return 0, err
 	}
-	count := min(through-l.base, uint64(len(l.keptSizes)))
+	count := through - l.base
 	for _, size := range l.keptSizes[:count] {
 		l.keptBytes -= int(size)
 	}

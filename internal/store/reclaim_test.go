@@ -140,3 +140,37 @@ func TestTheLogsSpaceComesBackWithTheDatas(t *testing.T) {
 		})
 	}
 }
+
+// The first compaction frees nothing, so the rest of the deletions are under half of what is stored
+// at that moment. No deletion follows the end of the snapshot.
+func TestWhatIsDeletedAfterAFruitlessCompactionComesBackToo(t *testing.T) {
+	const (
+		values      = 30
+		firstValues = 20
+		valueBytes  = 1 << 20
+	)
+	c := newCluster(t, 3, 1)
+	var positions [][]byte
+	for i := range values {
+		positions = append(positions, boundAfter(0, byte(i)))
+		value := make([]byte, valueBytes)
+		rand.Read(value)
+		c.mustApply(&kvrpcpb.RawPutRequest{Key: positions[i], Value: value})
+	}
+	c.awaitQuiescence()
+	h := c.hostOf(c.routeTo(testKey(0)).leader)
+	var d *engine.Disk
+	h.inspect(func(n *node) { d = n.disk })
+	c.must(d.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+
+	snapshot := d.DB.NewSnapshot()
+	c.mustApply(&kvrpcpb.RawBatchDeleteRequest{Keys: positions[:firstValues]})
+	c.await("the first compaction ends", func() bool {
+		return h.count(func(r *replica) bool { return r.erased == erasure{} }) == 1
+	})
+	c.mustApply(&kvrpcpb.RawBatchDeleteRequest{Keys: positions[firstValues:]})
+	c.must(snapshot.Close())
+	c.await("the space is free", func() bool {
+		return engine.StoredBytes(d.DB, nil, nil) < minErasedBytes
+	})
+}

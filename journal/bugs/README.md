@@ -152,6 +152,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## A storage node's disk, memory and loop
 
 - [bulk-removal](bulk-removal.md): removing a replica stopped its node, or crashed it.
+- [collected-space-stays](collected-space-stays.md): much of a collected range's disk space was not given back.
 - [copy-index](copy-index.md): one incoming copy could fill a node's memory, and eight its disk.
 - [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
 - [deleted-space](deleted-space.md): deleting large values frees no disk.
@@ -166,6 +167,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
 - [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
 - [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
+- [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
 
 ## Transactions, scans and garbage collection
 
