@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 
 	"github.com/ledgerline/meridian/internal/store/engine"
@@ -60,4 +62,24 @@ func (n *node) saveFormatLevel(level int) {
 	who.Format = diskFormatAt(level)
 	n.disk.Set(engine.Key(engine.KeyIdentity), wire.EncodeJSON(who))
 	n.disk.MustSync = true
+}
+
+// checkFormat refuses a database that this release cannot read.
+func (s *server) checkFormat(d *engine.Disk) error {
+	var who struct{ Format int }
+	hasIdentity := d.Get(engine.Key(engine.KeyIdentity), func(value []byte) error {
+		return json.Unmarshal(value, &who)
+	})
+	if who.Format > maxDiskFormat {
+		return fmt.Errorf(
+			"%s was written in format %d, and this version reads %d: upgrade meridian",
+			s.Dir, who.Format, maxDiskFormat)
+	}
+	if hasIdentity && who.Format < firstDiskFormat {
+		// No peer has a signed stamp from such a disk, so an old one would pass for up to date.
+		return fmt.Errorf("%s was written by a build from before 0.1.0, whose data this "+
+			"version cannot read: go on running that build, or start a new cluster on empty "+
+			"directories (see docs/upgrading.md)", s.Dir)
+	}
+	return nil
 }

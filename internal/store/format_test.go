@@ -2,12 +2,18 @@ package store
 
 import (
 	"encoding/json"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/version"
 )
@@ -17,19 +23,38 @@ func TestADirectoryOfAnotherFormatIsRefused(t *testing.T) {
 		1:                 "from before 0.1.0",
 		maxDiskFormat + 1: "upgrade meridian",
 	} {
-		d, err := engine.Open(vfs.NewMem(), "data")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer d.Close()
-		if err := saveIdentity(d, identity{Format: format, Cluster: 7, Node: 1}); err != nil {
-			t.Fatal(err)
-		}
-		_, err = new(server).join(t.Context(), d)
+		s := newServer(Config{Machine: machine.Real(), Dir: t.TempDir()})
+		defer s.coordinator.Close()
+		dir := filepath.Join(s.Dir, currentDir)
+		d, err := engine.Open(vfs.Default, dir)
+		labtest.Must(t, err)
+		labtest.Must(t, saveIdentity(d, identity{Format: format, Cluster: 7, Node: 1}))
+		labtest.Must(t, os.WriteFile(filepath.Join(d.Incoming, "copy"), []byte("part"), 0o600))
+		labtest.Must(t, d.Close())
+
+		before := contentsOf(t, dir)
+		err = s.runNode(t.Context())
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("format %d: want %q, got %v", format, want, err)
 		}
+		if !maps.Equal(before, contentsOf(t, dir)) {
+			t.Errorf("format %d: the directory was changed before it was refused", format)
+		}
 	}
+}
+
+// contentsOf returns every file under dir, by its path.
+func contentsOf(t *testing.T, dir string) map[string]string {
+	contents := map[string]string{}
+	labtest.Must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		contents[path] = string(content)
+		return err
+	}))
+	return contents
 }
 
 func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {

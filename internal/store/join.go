@@ -69,17 +69,6 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 	if d.Err != nil {
 		return nil, d.Err
 	}
-	if who.Format > maxDiskFormat {
-		return nil, fmt.Errorf(
-			"%s was written in format %d, and this version reads %d: upgrade meridian",
-			s.Dir, who.Format, maxDiskFormat)
-	}
-	if !st.isNew && who.Format < firstDiskFormat {
-		// No peer has a signed stamp from such a disk, so an old one would pass for up to date.
-		return nil, fmt.Errorf("%s was written by a build from before 0.1.0, whose data this "+
-			"version cannot read: go on running that build, or start a new cluster on empty "+
-			"directories (see docs/upgrading.md)", s.Dir)
-	}
 	s.coordinator.OnDisk.Store(who.Cluster)
 	s.noteCluster(who.Cluster)
 	err := s.coordinator.Retry(ctx, who.Cluster, func(c *coord.Leader) error {

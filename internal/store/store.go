@@ -93,6 +93,9 @@ type server struct {
 	spy func(*node)
 }
 
+// Directories are the entries of Config.Dir that a node makes.
+var Directories = []string{currentDir, setAsideDir}
+
 // ErrRemoved is in the chain of Run's error if the node can never serve again.
 var ErrRemoved = coord.ErrRemoved
 
@@ -184,7 +187,7 @@ func (s *server) acceptLink(conn net.Conn) {
 func (s *server) runNode(ctx context.Context) (err error) {
 	run := rand.Uint64() | 1
 	s.listener.Store(&pdext.ProbeReply{Run: run})
-	d, err := engine.Open(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir))
+	d, err := engine.OpenIf(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir), s.checkFormat)
 	if err != nil {
 		return err
 	}

@@ -155,6 +155,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [collected-space-stays](collected-space-stays.md): much of a collected range's disk space was not given back.
 - [copy-index](copy-index.md): one incoming copy could fill a node's memory, and eight its disk.
 - [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
+- [deleted-directory-counts-as-sound](deleted-directory-counts-as-sound.md): a node whose directory was deleted went on confirming writes.
 - [deleted-space](deleted-space.md): deleting large values frees no disk.
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
@@ -164,8 +165,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [kept-logs](kept-logs.md): a node's return makes the others load all that it missed.
 - [lock-search](lock-search.md): abandoned locks in a full range stop a node's reads.
 - [lock-versions](lock-versions.md): to find a key's value, the loop reads every version that only locked it.
+- [node-files-readable-by-all](node-files-readable-by-all.md): every local user could read a node's data and its secret.
 - [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
 - [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
+- [refused-directory-is-rewritten](refused-directory-is-rewritten.md): a node rewrote a directory of a newer format before it refused it.
 - [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
 - [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
 

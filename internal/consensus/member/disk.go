@@ -20,10 +20,14 @@ import (
 // log, and each later line is one write. To compact the log, a new file is written and renamed over
 // the old.
 const (
-	logFile   = "member.log"
-	lockFile  = "LOCK"
-	logFormat = 2
+	logFile     = "member.log"
+	nextLogFile = logFile + ".next"
+	lockFile    = "LOCK"
+	logFormat   = 2
 )
+
+// Files are the entries of Config.Dir that a member makes.
+var Files = []string{logFile, nextLogFile, lockFile}
 
 type firstLine struct {
 	Format int            `json:"format"`
@@ -247,7 +251,7 @@ func (d *disk) append(w *leadership.Write) error {
 func (d *disk) rewrite() (err error) {
 	d.closeFile()
 	host := d.machine.FS
-	next := d.path(logFile + ".next")
+	next := d.path(nextLogFile)
 	d.file, err = host.Create(next, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		d.file = nil
@@ -262,6 +266,7 @@ func (d *disk) rewrite() (err error) {
 	if err := host.Rename(next, d.path(logFile)); err != nil {
 		return err
 	}
+	d.file = machine.Anchored(host, d.path(logFile), d.file)
 	return d.machine.SyncDir(d.dir)
 }
 

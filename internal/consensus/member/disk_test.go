@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -219,5 +220,30 @@ func TestCrashesBeforeTheMarkerMovesDoNotMakeADiskStale(t *testing.T) {
 		if diskState, err := diskStateOf(m, dir, "a"); diskState != leadership.Unverified {
 			t.Fatalf("after round %d it is %q: %v", round, diskState, err)
 		}
+	}
+}
+
+func TestNoWriteIsConfirmedIntoALogThatIsGone(t *testing.T) {
+	for name, lose := range map[string]func(dir string) error{
+		"the directory is deleted": os.RemoveAll,
+		"the directory is moved":   func(dir string) error { return os.Rename(dir, dir+".old") },
+		"the log is replaced": func(dir string) error {
+			path := filepath.Join(dir, logFile)
+			return errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, err := openDisk(testMachine(t), filepath.Join(t.TempDir(), "data"), "a")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer d.close()
+			if err := errors.Join(d.sync(nil), lose(d.dir)); err != nil {
+				t.Fatal(err)
+			}
+			if err := d.sync(&leadership.Write{}); !errors.Is(err, machine.ErrFileGone) {
+				t.Errorf("the write ends with %v", err)
+			}
+		})
 	}
 }

@@ -19,8 +19,12 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/routesync"
 )
 
+// Files are the entries that a Syncer makes in its directory.
+var Files = []string{fileName, draftName}
+
 const (
-	fileName = "routes"
+	fileName  = "routes"
+	draftName = fileName + ".new"
 	// syncBytes bounds what one fsync flushes, because the consensus log's fsync may be queued
 	// behind it on the same disk.
 	syncBytes = 1 << 20
@@ -167,7 +171,7 @@ func (s *Syncer) saveLoop(ctx context.Context, f *routeFile) {
 // rewriteFile writes all routes to a new file, and then renames that over the old one.
 func (s *Syncer) rewriteFile(f *routeFile) (saved routesync.Head, err error) {
 	f.close()
-	draft := f.path() + ".new"
+	draft := f.fs.PathJoin(f.dir, draftName)
 	f.file, err = f.fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return saved, err

@@ -60,9 +60,12 @@ func (d *Disk) links() (links []uint64) {
 	return links
 }
 
+// refusal is the error with which the caller of OpenIf has declined a database.
+type refusal struct{ error }
+
 // checkDirectory fails with errDamaged if the database in dir lacks writes that no crash could have
 // lost, and with another error if it cannot be read. It changes no file.
-func checkDirectory(options *pebble.Options, dir string) error {
+func checkDirectory(options *pebble.Options, dir string, accept func(*Disk) error) error {
 	names, err := options.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -90,6 +93,10 @@ func checkDirectory(options *pebble.Options, dir string) error {
 		return err
 	}
 	d := &Disk{Volume: &Volume{DB: db, options: options}, Batch: db.NewIndexedBatch()}
+	// This comes first, since a later format could look like damage.
+	if err := accept(d); err != nil {
+		return refusal{errors.Join(err, d.Close())}
+	}
 	d.checkChain(slices.ContainsFunc(names, isTable))
 	d.GetNumbers(Key(keyWrites), &d.Writes)
 	d.checkUnlistedTables(dir, names)

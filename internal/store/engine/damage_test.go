@@ -163,7 +163,7 @@ func (l *diskLife) readBack(fs vfs.FS, what string) (link uint64, err error) {
 			err = fmt.Errorf("the node exits: %v", fatal)
 		}
 	}()
-	if err := checkDirectory(options, currentDir); err != nil {
+	if err := checkDirectory(options, currentDir, acceptAny); err != nil {
 		return 0, err
 	}
 	// The node exits when it meets a bad block, maybe in the background, where this test could not
@@ -410,7 +410,7 @@ func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
 		run(1)
 		run(3)
 		intact := readFiles(t, fs)
-		labtest.Must(t, checkDirectory(diskOptions(fs), currentDir))
+		labtest.Must(t, checkDirectory(diskOptions(fs), currentDir, acceptAny))
 		var logs []string
 		var manifest string
 		for _, name := range slices.Sorted(maps.Keys(intact)) {
@@ -425,7 +425,7 @@ func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
 		cutShort := maps.Clone(intact)
 		cutShort[manifest] = intact[manifest][:len(intact[manifest])-1]
 		for how, damaged := range map[string]files{"a log": withoutLog, "a table": cutShort} {
-			err := checkDirectory(diskOptions(damaged.onDisk(t)), currentDir)
+			err := checkDirectory(diskOptions(damaged.onDisk(t)), currentDir, acceptAny)
 			if !errors.Is(err, errDamaged) {
 				t.Errorf("a disk that has lost %s is not found damaged (%v)", how, err)
 			}

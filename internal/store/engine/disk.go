@@ -111,7 +111,7 @@ type Disk struct {
 
 func diskOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
-		FS:     orderedFS{fs},
+		FS:     anchoredFS{orderedFS{fs}},
 		Logger: pebbleLogger{},
 		// With FormatNewest, a release with a newer Pebble would convert the directory as soon as
 		// it started, and could not be rolled back.
@@ -131,11 +131,20 @@ func diskOptions(fs vfs.FS) *pebble.Options {
 }
 
 // Open opens the database in dir, or makes one if dir has no data.
-func Open(fs vfs.FS, dir string) (*Disk, error) {
+func Open(fs vfs.FS, dir string) (*Disk, error) { return OpenIf(fs, dir, acceptAny) }
+
+func acceptAny(*Disk) error { return nil }
+
+// OpenIf is Open, but first shows any existing database to accept, which may only read. If that
+// fails, its error is returned and no file has changed.
+func OpenIf(fs vfs.FS, dir string, accept func(*Disk) error) (*Disk, error) {
 	options := diskOptions(fs)
 	limitsOf(fs, dir).apply(options)
+	err := checkDirectory(options, dir, accept)
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return nil, refused.error
+	}
 	removeUnfinishedCopies(fs, dir)
-	err := checkDirectory(options, dir)
 	if errors.Is(err, errDamaged) {
 		return nil, err
 	}
