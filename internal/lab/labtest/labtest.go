@@ -61,11 +61,16 @@ func New(t testing.TB, config cluster.Config) *cluster.Cluster {
 	return c
 }
 
-// NeedNamespaces skips the test on a machine that cannot impair its network. In continuous
-// integration it fails the test instead, because nobody would notice a skip there.
+// NeedNamespaces is Need for a machine that can impair its network.
 func NeedNamespaces(t testing.TB) {
 	t.Helper()
-	err := network.Available()
+	Need(t, network.Available())
+}
+
+// Need skips the test if err says that the machine lacks something. In continuous integration it
+// fails the test instead, because nobody would notice a skip there.
+func Need(t testing.TB, err error) {
+	t.Helper()
 	if err == nil {
 		return
 	}

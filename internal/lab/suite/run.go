@@ -96,6 +96,9 @@ func (r *runner) run(ctx context.Context, j job) {
 	r.outcomes = append(r.outcomes, o)
 	fmt.Fprintf(r.out, "%-5s %6.1f s %6.1f cpu-s  %s\n",
 		o.verdict, took.wall.Seconds(), took.cpu.Seconds(), j)
+	if o.verdict == skipped || o.verdict == stillShows {
+		fmt.Fprintf(r.out, "\t%s\n", reasonForSkip(j, output))
+	}
 	if o.verdict == failed {
 		fmt.Fprintf(r.out, "%s\nIt ended with: %v. To repeat it:\n\t%s\n\n",
 			output, err, j.command())
@@ -163,6 +166,12 @@ func judge(j job, output string, err error) verdict {
 		return passed
 	}
 	return failed
+}
+
+// reasonForSkip is the last line that a skipped test has logged.
+func reasonForSkip(j job, output string) string {
+	logged, _, _ := strings.Cut(output, "\n--- SKIP: "+j.name+" ")
+	return strings.TrimSpace(logged[strings.LastIndexByte(logged, '\n')+1:])
 }
 
 func (j job) command() string {

@@ -162,6 +162,14 @@ func TestOnlyATestThatSaysSoHasPassed(t *testing.T) {
 	}
 }
 
+func TestASkipIsGivenWithItsReason(t *testing.T) {
+	const output = "=== RUN   TestA\n    a_test.go:5: begun\n    a_test.go:7: no Git\n" +
+		"--- SKIP: TestA (1s)\nPASS\n"
+	if got := reasonForSkip(job{test: test{name: "TestA"}}, output); got != "a_test.go:7: no Git" {
+		t.Errorf("the reason is %q", got)
+	}
+}
+
 func TestTimingsAreReadAsTheyWereWritten(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "timings")
 	want := timing{70 * time.Second, 9 * time.Second}

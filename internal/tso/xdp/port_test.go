@@ -43,7 +43,7 @@ type wire struct {
 
 func newWire(t *testing.T, listen netip.Addr) *wire {
 	if !network.Isolated() {
-		t.Skip(network.ErrNoNamespaces)
+		labtest.Need(t, network.ErrNoNamespaces)
 	}
 	hosts, err := network.New()
 	labtest.Must(t, err)
@@ -53,9 +53,8 @@ func newWire(t *testing.T, listen netip.Addr) *wire {
 	t.Cleanup(func() { _ = netlink.LinkDel(named("server")) })
 	addr := netip.AddrPortFrom(listen, serverAddr.Port())
 	w.port, err = xdp.Open("server", addr)
-	// Nobody would notice a skip in continuous integration.
-	if errors.Is(err, xdp.ErrNoPrivilege) && os.Getenv("CI") != "true" {
-		t.Skip(err)
+	if errors.Is(err, xdp.ErrNoPrivilege) {
+		labtest.Need(t, err)
 	}
 	labtest.Must(t, err)
 	ctx, stop := context.WithCancel(t.Context())

@@ -31,7 +31,7 @@ func inOwnMountNamespace(t *testing.T) bool {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil {
-		t.Skip("cannot make a mount namespace: ", err)
+		labtest.Need(t, fmt.Errorf("cannot make a mount namespace: %w", err))
 	}
 	if err != nil {
 		t.Fatalf("%s", out)

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -27,7 +28,7 @@ func TestServingThroughXDPShowsNoViolation(t *testing.T) {
 	t.Parallel()
 	labtest.NeedNamespaces(t)
 	if os.Geteuid() != 0 {
-		t.Skip("only root may load an XDP program")
+		labtest.Need(t, errors.New("only root may load an XDP program"))
 	}
 	const flags = "--seed 1 --tls --xdp --relays 1 --stores 0 --once --duration 10m --longest 0s " +
 		"--faults sickness,noisy-network,kill,freeze"

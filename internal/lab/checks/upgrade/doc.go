@@ -4,5 +4,5 @@
 // a few edits that add a format level, and a kind of log entry that the present release cannot
 // read.
 //
-// Other tests need the programs of earlier releases, and run only in `make check-upgrade`.
+// Other tests run the real programs of earlier releases, which they build from the Git history.
 package upgrade

@@ -25,32 +25,41 @@ const rowPrefix = "row/"
 
 // No process of the old release runs beside the new ones, since those of 0.1.0 may not.
 func TestTheDisksAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
-	for _, variable := range []string{firstLabVariable, oldLabVariable} {
+	releases := []labtest.Release{labtest.Release010, labtest.Release011, labtest.Release020Dev}
+	for _, release := range releases {
 		for _, ending := range []string{"stopped", "power-cut"} {
-			t.Run(variable+"/"+ending, func(t *testing.T) {
+			t.Run(string(release)+"/"+ending, func(t *testing.T) {
 				t.Parallel()
-				openOldData(t, realRelease(t, variable), ending == "stopped")
+				openOldData(t, release, ending == "stopped")
 			})
 		}
 	}
 }
 
-func openOldData(t *testing.T, old string, stopsCleanly bool) {
+func openOldData(t *testing.T, release labtest.Release, stopsCleanly bool) {
+	old := release.Binary(t)
+	takesRawWrites := release != labtest.Release020Dev
 	config := cluster.Config{Dir: t.TempDir(), Binary: old, Stores: 3, Ranges: 2}
 	d := &oldData{rawScene: startRawScene(t, config), rows: map[string]string{}}
 	d.operate(old, "range", "split", "--key", rowPrefix+"050")
-	d.operate(old, "range", "split", "--key", "raw:before/10")
+	if takesRawWrites {
+		d.operate(old, "range", "split", "--key", "raw:before/10")
+	}
 	d.operate(old, "rule", "set", "ledger",
 		"--start=ledger/", "--end=ledger0", "--replicas=3", "-y")
 	d.operate(old, "settings", "set", "repair_wait=17m")
 	d.writeRows(0)
 	d.writeRows(1)
-	d.writeEveryKind("before/")
+	if takesRawWrites {
+		d.writeEveryKind("before/")
+	}
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Must(t, os.WriteFile(backup, d.backUp(old), 0o600))
 	d.operate(old, "range", "split", "--key", rowPrefix+"075")
 	d.writeRows(2)
-	d.writeEveryKind("since/")
+	if takesRawWrites {
+		d.writeEveryKind("since/")
+	}
 	d.expectWhole("under the old release")
 
 	if stopsCleanly {
@@ -112,7 +121,9 @@ func (d *oldData) expectWhole(when string) {
 		d.t.Fatalf("the timestamp %v follows %v: %v", now, d.latest, err)
 	}
 	d.latest = now
-	d.expectRawKeys(when)
+	if len(d.model) > 0 {
+		d.expectRawKeys(when)
+	}
 	d.expectCopies(rowPrefix, d.rows)
 	for subject, want := range map[string]string{"rule": "ledger0", "settings": "17m"} {
 		if said := d.operate(d.next, subject, "list"); !strings.Contains(said, want) {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -20,41 +18,9 @@ import (
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
-	"github.com/ledgerline/meridian/internal/version"
 )
-
-// releaseWithRawWrites is release 0.1.1 if the environment has it. Otherwise it is this checkout at
-// format level 1, without the refusals of raw writes and of raw bounds.
-func releaseWithRawWrites(t *testing.T) string {
-	if path := os.Getenv(oldLabVariable); path != "" {
-		return path
-	}
-	edits := []mutant.Edit{
-		{
-			File: "internal/version/version.go",
-			Old:  fmt.Sprint("MaxFormatLevel = ", version.MaxFormatLevel),
-			New:  "MaxFormatLevel = 1",
-		},
-		{File: "internal/store/rawkeys.go", Old: "if !isDrop ||", New: "if true || !isDrop ||"},
-		{File: "internal/placement/rangemap/suffix.go", Old: "> 0 && !ok:", New: "< 0 && !ok:"},
-	}
-	for _, kind := range []string{"Put", "Delete", "BatchDelete", "DeleteRange", "CAS"} {
-		edits = append(edits, mutant.Edit{
-			File: "internal/store/kvapi/raw.go",
-			Old:  "return refuseUntimed[kvrpcpb.Raw" + kind + "Response](",
-			New:  "return write[kvrpcpb.Raw" + kind + "Response](ctx, s, req) //",
-		})
-	}
-	dir := t.TempDir()
-	overlay, err := mutant.WriteOverlay(dir, edits)
-	labtest.Must(t, err)
-	binary := filepath.Join(dir, "meridian-lab")
-	labtest.Must(t, labtest.Build(binary, overlay))
-	return binary
-}
 
 // rawScene is a cluster with raw keys, and a model of them.
 type rawScene struct {
@@ -243,7 +209,7 @@ func TestRawKeysThroughAnUpgradeARollbackAndTheirConversion(t *testing.T) {
 	t.Parallel()
 	const rawBound = "accounts/5000"
 	s := startRawScene(t,
-		cluster.Config{Binary: releaseWithRawWrites(t), TLS: true, Stores: 3, Ranges: 2})
+		cluster.Config{Binary: labtest.Release011.Binary(t), TLS: true, Stores: 3, Ranges: 2})
 	ctx := labtest.Context(t)
 	for _, key := range []string{"\x00", "accounts/1000", "accounts/9000", "k00000001/x", "\xff"} {
 		s.put(key, "1")

@@ -16,22 +16,6 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// These name environment variables with the paths of the meridian-lab of releases 0.1.0 and 0.1.1.
-// `make check-upgrade` builds both from the history, and sets them.
-const (
-	firstLabVariable = "MERIDIAN_LAB_0_1_0"
-	oldLabVariable   = "MERIDIAN_LAB_0_1_1"
-)
-
-// realRelease returns the path in one of those variables, and skips the test if there is none.
-func realRelease(t *testing.T, variable string) string {
-	path := os.Getenv(variable)
-	if path == "" {
-		t.Skipf("run `make check-upgrade`, or set %s to that release's meridian-lab", variable)
-	}
-	return path
-}
-
 // operate repeats an operator's command until it succeeds, and returns what it then printed.
 func (r *rollout) operate(binary string, args ...string) (said string) {
 	r.t.Helper()
@@ -60,7 +44,15 @@ func (r *rollout) rollInOrder(binary string) {
 }
 
 func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
-	r := startRolloutFrom(t, realRelease(t, oldLabVariable), labtest.Binary(t))
+	upgradeAndRestore(t, labtest.Release020Dev)
+}
+
+func TestTheUpgradeFromLevel1AndARestoreOfItsBackup(t *testing.T) {
+	upgradeAndRestore(t, labtest.Release011)
+}
+
+func upgradeAndRestore(t *testing.T, old labtest.Release) {
+	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Must(t, os.WriteFile(backup, r.backUp(r.old), 0o600))
 	for _, binary := range []string{r.next, r.old, r.next} {
@@ -81,9 +73,17 @@ func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
 	r.load.finish(t)
 }
 
-// The benchmarks of 0.1.1 stand for its gateways. They check every answer, and fail at a wrong one.
 func TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback(t *testing.T) {
-	r := startRolloutFrom(t, realRelease(t, oldLabVariable), labtest.Binary(t))
+	upgradeBesideOldGateways(t, labtest.Release020Dev)
+}
+
+func TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback(t *testing.T) {
+	upgradeBesideOldGateways(t, labtest.Release011)
+}
+
+// The old benchmarks stand for old gateways. They check every answer, and fail at a wrong one.
+func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
+	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
 	ctx, stop := context.WithCancel(t.Context())
 	var gateways sync.WaitGroup
 	defer gateways.Wait()

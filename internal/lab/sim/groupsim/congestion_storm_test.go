@@ -94,9 +94,8 @@ func TestCongestionStorms(t *testing.T) { eachSeed(t, *seeds/20, runCongestionSt
 
 func TestTwoMembersServeDespiteASlowDiskAndLoss(t *testing.T) {
 	knownbug.Expect(t, "slow-disk-and-loss", "a majority does not serve")
-	violations := runCongestionStorm(88100027, nil)
-	if violations == nil {
-		t.Skip("this seed no longer shows the bug: search for another before closing it")
+	// If this seed no longer shows the bug, search for another before closing it.
+	if violations := runCongestionStorm(88100027, nil); violations != nil {
+		t.Fatal(violations)
 	}
-	t.Fatal(violations)
 }
