@@ -55,7 +55,8 @@ func (c *Client) lookupWays() (relays, members []*fastlane.Calls) {
 // shieldedLookups is the one lookupSession that stands for all members while they are shielded.
 type shieldedLookups struct {
 	sessions *overSessions
-	// served is the relay that has answered last, or nil.
+	// served is the relay that has answered last, if it was prompt. Otherwise it is nil, and
+	// lookups follow the timestamps, which leave a slow relay.
 	served atomic.Pointer[fastlane.Calls]
 	// needsMembers says that a member has served the last frame. One with many keys then needs no
 	// turn, since one frame a turn would starve a busy gateway.
@@ -69,6 +70,7 @@ func (*shieldedLookups) Backlog() time.Duration { return 0 }
 type frameResult struct {
 	routes []byte
 	err    error
+	took   time.Duration
 	// relay is nil for the copy that went to a member.
 	relay *fastlane.Calls
 }
@@ -79,9 +81,10 @@ func (s *shieldedLookups) LookUp(ctx context.Context, keys []byte) ([]byte, erro
 	defer cancel()
 	results := make(chan frameResult)
 	send := func(relay *fastlane.Calls) {
+		began := time.Now()
 		routes, err := s.ask(ctx, relay, keys)
 		select {
-		case results <- frameResult{routes, err, relay}:
+		case results <- frameResult{routes, err, time.Since(began), relay}:
 		case <-ctx.Done():
 		}
 	}
@@ -146,7 +149,11 @@ func (s *shieldedLookups) learn(result frameResult) {
 		s.needsMembers.Store(result.err == nil)
 	} else if result.err == nil {
 		s.needsMembers.Store(false)
-		s.served.Store(result.relay)
+		if result.took > framePatience {
+			s.served.CompareAndSwap(result.relay, nil)
+		} else {
+			s.served.Store(result.relay)
+		}
 	}
 }
 

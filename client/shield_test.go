@@ -23,6 +23,8 @@ type largeCluster struct {
 	// relayDelay is in nanoseconds.
 	relayDelay      atomic.Int64
 	framesAtMembers atomic.Int64
+	// lastRelay is the session on which a relay has last answered. slowRelay takes 300 ms longer.
+	lastRelay, slowRelay atomic.Pointer[fastlane.Session]
 }
 
 const silence = -1
@@ -87,7 +89,12 @@ func (l *largeCluster) serve(conn net.Conn, isMember bool) {
 		if isMember {
 			s.Send(result)
 		} else {
-			time.AfterFunc(time.Duration(l.relayDelay.Load()), func() { s.Send(result) })
+			l.lastRelay.Store(s)
+			delay := time.Duration(l.relayDelay.Load())
+			if s == l.slowRelay.Load() {
+				delay += 300 * time.Millisecond
+			}
+			time.AfterFunc(delay, func() { s.Send(result) })
 		}
 	}
 }
@@ -226,6 +233,30 @@ func TestALargeFleetsSlowLookupsAreNotAbandoned(t *testing.T) {
 		l.relayDelay.Store(int64(delay))
 		l.atMembers.Store(fastlane.LookupRefused)
 		if wait := lookUpFor(t, c.NewRouter(), 5*time.Second); wait > 2*delay {
+			t.Errorf("a lookup waited for %v", wait)
+		}
+	})
+}
+
+func TestALargeFleetLeavesASlowRelayWithItsLookupsToo(t *testing.T) {
+	inLargeCluster(t, func(t *testing.T, l *largeCluster, c *Client) {
+		lookups := &shieldedLookups{sessions: c.NewRouter().http.Transport.(*overSessions)}
+		relays, _ := c.lookupWays()
+		lookups.served.Store(relays[1]) // The timestamps have moved on from this one.
+		lookUp := func() time.Duration {
+			began := time.Now()
+			_, err := lookups.LookUp(t.Context(), fastlane.AppendKey(nil, []byte("k")))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return time.Since(began)
+		}
+		lookUp()
+		l.slowRelay.Store(l.lastRelay.Load())
+		if first := lookUp(); first < framePatience {
+			t.Fatalf("the slow relay answered in %v", first)
+		}
+		if wait := lookUp(); wait > framePatience {
 			t.Errorf("a lookup waited for %v", wait)
 		}
 	})

@@ -38,6 +38,8 @@ type fleet struct {
 	namesZones bool
 	// size is what the members report. Zero makes them members of release 0.1.1.
 	size gateway.Fleet
+	// deadline, if it is set, is how long a caller waits before it withdraws its request.
+	deadline time.Duration
 	// leaderlessUntil is when the frontends may answer what they hold.
 	leaderlessUntil time.Duration
 	// falseListings are added to every roster.
@@ -311,8 +313,18 @@ func (c *client) receive(from *gateway.Frontend, answer gateway.Answer) {
 
 func (c *client) request(perS float64) {
 	f := c.fleet
-	c.core.Add(f.now, f.now)
-	c.waiting = append(c.waiting, f.now)
+	made := f.now
+	position, _ := c.core.Add(made, made)
+	c.waiting = append(c.waiting, made)
+	if f.deadline > 0 {
+		f.after(f.deadline, func() {
+			if c.core.Remove(position) {
+				i := slices.Index(c.waiting, made)
+				c.waiting = slices.Delete(c.waiting, i, i+1)
+				c.tick()
+			}
+		})
+	}
 	c.tick()
 	f.after(time.Duration(f.random.ExpFloat64()/perS*float64(time.Second)), func() {
 		c.request(perS)

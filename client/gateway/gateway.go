@@ -111,7 +111,14 @@ func (g *Gateway[T]) AddMany(now time.Duration, count uint32, who T) (uint64, bo
 }
 
 // Remove withdraws a request, and reports whether it was still waiting.
-func (g *Gateway[T]) Remove(position uint64) bool { return g.queue.Remove(position) }
+func (g *Gateway[T]) Remove(position uint64) bool {
+	since := g.waitingSince()
+	wasWaiting := g.queue.Remove(position)
+	if wasWaiting {
+		g.choice.roster.shield.givenUpWait = &since
+	}
+	return wasWaiting
+}
 
 // RemoveAll withdraws every request.
 func (g *Gateway[T]) RemoveAll(removed func(who *T)) { g.queue.Expire(1<<62, removed) }
@@ -143,7 +150,7 @@ func (g *Gateway[T]) timeout(now time.Duration) time.Duration {
 	timeout = max(timeout, min(waited/4, g.Fleet().TurnGap()/2, maxFleetRetryGap))
 	s := &g.choice.roster.shield
 	if s.isUp() {
-		return min(timeout, max(s.probeDueAt(g.queue.WaitingSince())-now, time.Millisecond))
+		return min(timeout, max(s.probeDueAt(g.waitingSince())-now, time.Millisecond))
 	}
 	return max(timeout, s.fallbackGap())
 }
@@ -195,7 +202,7 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	if now-g.askedAt > stalledAfter {
 		g.choice.sessions.widen(now, g.askedAt)
 	}
-	if member := g.choice.memberToProbe(now, g.queue.WaitingSince()); member != nil {
+	if member := g.choice.memberToProbe(now, g.waitingSince()); member != nil {
 		g.sendRetry(now, member, b)
 	}
 	standby := g.choice.current

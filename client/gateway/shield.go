@@ -100,6 +100,18 @@ type shield struct {
 	wonAt time.Duration
 	// memberRoundTrip is that of the last answer from a member.
 	memberRoundTrip time.Duration
+	// givenUpWait is when a wait began that callers have given up, and no answer has ended yet.
+	// It is nil if there is none.
+	givenUpWait *time.Duration
+}
+
+// waitingSince is when the gateway's present wait began. Requests that were withdrawn count too, or
+// callers with short deadlines would never wait long enough for a probe.
+func (g *Gateway[T]) waitingSince() time.Duration {
+	if since := g.choice.roster.shield.givenUpWait; since != nil {
+		return *since
+	}
+	return g.queue.WaitingSince()
 }
 
 func (s *shield) isArmed() bool { return s.hasRelays && s.fleet.size.IsLarge() }
@@ -196,17 +208,22 @@ func (c *choice) memberToProbe(now, waitingSince time.Duration) *Frontend {
 	return nil
 }
 
-// weighShield takes an answer, which is useful if it has come first.
+// weighShield takes an answer, which is useful if it serves some request.
 func (c *choice) weighShield(now time.Duration, from *Frontend, sentAt time.Duration, useful bool) {
 	s := &c.roster.shield
 	mayServe := func(f *Frontend) bool { return !f.member && f.state != failed }
 	if from.fleet > 0 {
 		s.memberRoundTrip = now - sentAt
 	}
+	isFirst := useful || (s.givenUpWait != nil && *s.givenUpWait <= sentAt)
+	if useful {
+		s.givenUpWait = nil
+	}
 	switch {
 	case from.fleet == 0 && now-sentAt < s.memberRoundTrip+promptAnswer:
 		s.wonProbes = 0
-	case useful && s.covers(from) && sentAt >= s.wonAt:
+		s.givenUpWait = nil
+	case isFirst && s.covers(from) && sentAt >= s.wonAt:
 		s.wonAt = now
 		c.hasProbeWon = true
 		s.wonProbes++

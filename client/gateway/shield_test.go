@@ -137,6 +137,31 @@ func TestALargeFleetFallsBackOnTheMembersAndReturns(t *testing.T) {
 	}
 }
 
+func TestALargeFleetWithShortDeadlinesFallsBackToo(t *testing.T) {
+	for _, deadline := range []time.Duration{20 * ms, 90 * ms} {
+		t.Run(deadline.String(), func(t *testing.T) {
+			f, quiet := newLargeFleet(t, 12)
+			f.deadline = deadline
+			for _, fe := range f.relays() {
+				fe.unreachable = true
+			}
+			turn := targetFleet.TurnGap()
+			f.runShielded(2 * turn)
+			f.run(4 * turn)
+			fallen := f.run(2 * time.Second)
+			served := 0
+			for _, member := range f.frontends[:3] {
+				served += fallen.served[member.listing.Addr]
+			}
+			// A gateway that has fallen back sends a batch every 200 ms.
+			inTime := float64(deadline) / float64(turn/10)
+			share := float64(served) / float64(len(quiet.waits))
+			f.wantBetween("the share of the requests served", share, inTime/2, 1.1)
+			f.wantBetween("the members' messages a second", fallen.membersLoad()/2, 0, 60_000)
+		})
+	}
+}
+
 // The members' queue delays the relays' polls as much as the batches that cause it.
 func TestALargeFleetLeavesMembersThatItHasMadeSlow(t *testing.T) {
 	f, _ := newLargeFleet(t, 12)

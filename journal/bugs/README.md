@@ -240,6 +240,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
+- [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**
 - [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
 - [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
@@ -251,6 +252,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [router-seed-reused](router-seed-reused.md): a `Router` failed for good once its seed's address had another certificate.
 - [router-starts-behind-relay](router-starts-behind-relay.md): a `Router` that had never reached a member heard of no other relay.
 - [second-word-not-sought](second-word-not-sought.md): a Router that started through a relay could never use the members.
+- [slow-relay-keeps-lookups](slow-relay-keeps-lookups.md): in a large fleet, lookups stayed with a slow relay for good.
 - [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
 
 ## PD's and TiKV's clients
