@@ -150,7 +150,7 @@ func TestANodeWithFullLogsAppliesBeforeItTakesMore(t *testing.T) {
 		return
 	}
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
-		r.group.logBytes += 2 * maxLoadedLogBytes // This stands for other ranges' entries.
+		n.wake(r).logBytes += 2 * maxLoadedLogBytes // This stands for other ranges' entries.
 		defer func() { r.group.logBytes -= 2 * maxLoadedLogBytes }()
 		n.unloadLogs()
 		n.applyNow(r, r.committed())
