@@ -1091,6 +1091,12 @@ but gives the fleet's size in gateways instead of messages.
 A model that wrote none of it gave this its second reading. The successors are stricter on the rate, since they count the attempts of whole fleets, where the old test compared a formula. They keep the case of a relay.
 The case "one member left", which waited for nothing, has no successor, on purpose: such a gateway now waits for its turn too, up to 8 s in a fleet of 10,000.
 
+## The lead of a new generation
+
+`TestARestoreTakesItsFloorsAndItsLossesFromTheRoll` let a plan wait 36 s at most, for a horizon that is 40 s ahead. That limit required the bug
+[second-recovery-by-clocks](bugs/second-recovery-by-clocks.md), since a generation that begins so soon is over 3 s ahead. The test now requires that the floor is exactly 1 ms above
+the horizon, and exactly 3 s ahead when the wait ends. That fixes the wait at 37.001 s.
+
 ## The hard storms' look at a frozen leader
 
 `hasSoleVoter` read a leader's log by a call that also told it the time. If that leader was frozen with its clocks, its monotonic clock went back when it thawed, which no machine's does.

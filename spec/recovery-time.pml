@@ -13,7 +13,7 @@
 #define MARGIN 5
 #define END_OF_TIME 24
 #ifndef SLOW
-#define SLOW (WINDOW - 1)
+#define SLOW (MARGIN - 1)
 #endif
 #ifdef WITHOUT_ROLL
 #define HAS_ROLL false
@@ -31,6 +31,7 @@ byte floor, highest, horizon, wait, estimate;
 
 bit floorCoversEveryTimestamp = true;
 bit clockIsNotAhead = true;
+bit clockCountsTheWait = true;
 
 inline tick() {
 	d_step {
@@ -54,10 +55,21 @@ inline serve() {
 	}
 }
 
-inline planByRoll() {
-	logged = MAX(estimate, horizon - MARGIN);
-	floor = logged + MARGIN;
-	wait = logged - estimate
+#ifdef OLD_ROLL_AHEAD
+#define LEAD MARGIN
+#else
+#define LEAD WINDOW
+#endif
+
+/* A keeper that has restarted makes the plan wait for longer than the horizon calls for. */
+inline planByRoll(leastWait) {
+	wait = MAX(horizon - LEAD - estimate, leastWait);
+#ifdef OLD_WAIT_LEFT_OUT
+	logged = MAX(estimate, horizon - LEAD);
+#else
+	logged = estimate + wait;
+#endif
+	floor = logged + LEAD
 }
 
 inline planByClocks() {
@@ -75,15 +87,16 @@ inline planByClocks() {
 #endif
 }
 
-inline recover(slow, byRoll) {
+inline recover(slow, byRoll, leastWait) {
 	d_step {
 		phase == DOWN && (HAS_ROLL || !byRoll) && clock >= slow ->
 		estimate = clock - slow;
 		if
-		:: byRoll -> planByRoll()
+		:: byRoll -> planByRoll(leastWait)
 		:: else -> planByClocks()
 		fi;
 		printf("at %d, a plan has the floor %d (by the roll: %d)\n", now, floor, byRoll);
+		REQUIRE(clockCountsTheWait, logged >= estimate + wait);
 		phase = WAITING;
 		estimate = 0
 	}
@@ -117,10 +130,11 @@ active proctype cluster() {
 	:: tick()
 	:: serve()
 	:: d_step { phase == SERVING -> phase = DOWN }
-	:: recover(0, true)
-	:: recover(SLOW, true)
-	:: recover(0, false)
-	:: recover(SLOW, false)
+	:: recover(0, true, 0)
+	:: recover(0, true, MARGIN)
+	:: recover(SLOW, true, 0)
+	:: recover(0, false, 0)
+	:: recover(SLOW, false, 0)
 	:: beginGeneration()
 	:: restart(0)
 	:: restart(MARGIN)

@@ -59,6 +59,8 @@ type group struct {
 	unfinalized atomic.Bool
 	// keepersAreAway keeps the roll from being settled.
 	keepersAreAway atomic.Bool
+	// rollHasRunOut says that a recovery may have replaced the group.
+	rollHasRunOut atomic.Bool
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
 	listeners sync.Map
 
@@ -395,6 +397,13 @@ func (t *term) Fence() leadership.Fence {
 }
 func (t *term) Done() <-chan struct{}         { return t.done }
 func (t *term) Confirm(context.Context) error { return t.ifCurrent(func() {}) }
+
+func (t *term) ConfirmGeneration(context.Context) error {
+	if t.rollHasRunOut.Load() {
+		return errors.New("the roll has run out")
+	}
+	return nil
+}
 
 func (t *term) Commit(_ context.Context, records map[string][]byte) error {
 	return t.ifCurrent(func() { maps.Copy(t.records, records) })

@@ -177,7 +177,7 @@ func (l *Leader) giveWhenAllowed(batch []draft) {
 	for _, d := range batch {
 		newest = max(newest, d.newest)
 	}
-	if l.awaitMayGiveOut(l.ctx, newest) != nil {
+	if l.awaitMayGiveOut(l.ctx, newest) != nil || l.confirmGeneration(l.ctx) != nil {
 		declineLookups(batch)
 		return
 	}

@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -84,6 +87,28 @@ func TestAFrameGetsNoRouteThatMayHaveGoneBack(t *testing.T) {
 	c := leaderThatLacksASplit(t)
 	c.leader()
 	want(t, "a stale route", <-c.lookUp("h"), "[none]")
+}
+
+func TestOnlyStorageNodesGetRoutesOnceTheRollHasRunOut(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	g.rollHasRunOut.Store(true)
+	want(t, "the routes for a frame", <-a.lookUp("h"), "[]")
+	ofNode := header()
+	pdext.SetKnownFence(ofNode, a.leader().Fence())
+	for _, h := range []*pdpb.RequestHeader{header(), ofNode} {
+		_, err := a.pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{Header: h})
+		want(t, "whether a call is answered", err == nil, h == ofNode)
+		_, err = a.pd.BatchScanRegions(g.ctx,
+			&pdpb.BatchScanRegionsRequest{Header: h, Ranges: []*pdpb.KeyRange{{}}, Limit: 3})
+		want(t, "whether a scan is answered", err == nil, h == ofNode)
+	}
+	g.rollHasRunOut.Store(false)
+	want(t, "the routes after a renewal", <-a.lookUp("h"), "[200/3]")
 }
 
 func TestLookupsDoNotWaitForTheDashboard(t *testing.T) {

@@ -45,6 +45,7 @@ type Term interface {
 	Fence() leadership.Fence
 	Done() <-chan struct{}
 	Confirm(context.Context) error
+	ConfirmGeneration(context.Context) error
 	Commit(ctx context.Context, records map[string][]byte) error
 	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
 	RaiseIDs(ctx context.Context, floor uint64) error

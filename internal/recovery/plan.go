@@ -22,8 +22,8 @@ const (
 	// Without a conclusive roll, the floor is a guess from the clocks, with a margin for their
 	// error. If timestamps began that far ahead, they would have used up the margin of the next
 	// recovery, which may hear nothing of this one. So the generation begins guessWait later, and
-	// only the usual 3 s ahead of its clock. That allows for clocks that are 10 s slow, or 3 s just
-	// after a recovery by the roll. See journal/bugs/second-recovery.md and spec/recovery-time.pml.
+	// only the usual 3 s ahead of its clock. That allows for clocks that are 10 s slow. See
+	// journal/bugs/second-recovery.md and spec/recovery-time.pml.
 	guessWait = marginMillis * time.Millisecond
 	// A single clock or stored timestamp that is absurdMillis ahead of the rest is not believed,
 	// since timestamps can never be taken back.
@@ -180,12 +180,14 @@ type evidence struct {
 	generation, term, id uint64
 	// clockMillis is a time that the old group's clock is known to have reached.
 	clockMillis int64
+	ceiling     timestamp.Timestamp
 	walls       []int64
 }
 
 func (e *evidence) addState(s leadership.State) {
 	e.generation = max(e.generation, s.Generation)
 	e.id = max(e.id, s.LastID())
+	e.ceiling = max(e.ceiling, s.Ceiling)
 	e.clockMillis = max(e.clockMillis, s.ClockMillis, s.Ceiling.Millis()+1-marginMillis)
 }
 
@@ -216,7 +218,7 @@ func (s Survey) plan(
 	if err := s.weighNodes(&p, &e); err != nil {
 		return Plan{}, err
 	}
-	wallMillis := p.weighClocks(e.walls)
+	wallMillis := p.weighClocks(e.walls, call)
 	p.wallMillis = wallMillis
 	clockMillis := max(e.clockMillis, wallMillis)
 	if err := s.checkPromises(call, e.generation); err != nil {
@@ -232,25 +234,23 @@ func (s Survey) plan(
 		}
 	}
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
-	floorMillis := clockMillis + marginMillis
 	if !call.IsConclusive {
 		p.Wait += guessWait
 		clockMillis += guessWait.Milliseconds()
-		floorMillis = oracle.CeilingAbove(0, clockMillis).Millis()
 	}
 	p.Generation = cmp.Or(s.promised, nextGeneration(e.generation, clockMillis, s.Nonce))
 	p.Wait = max(p.Wait, call.wait(oldGroupMayRun, wallMillis))
-	clockMillis = max(clockMillis, call.leastClockMillis())
-	floorMillis = max(floorMillis, call.leastClockMillis()+marginMillis)
+	afterWaitMillis := max(membersMillis, wallMillis) + p.Wait.Milliseconds()
+	clockMillis = max(clockMillis, afterWaitMillis, call.leastClockMillis())
+	floorMillis := max(oracle.CeilingAbove(0, clockMillis).Millis(), e.ceiling.Millis()+1)
 
 	if s.isRestore {
 		state = state.RestoredOn(members)
 	}
 	p.Term = e.term
 	p.Timestamp = timestamp.At(floorMillis)
-	p.ID = idFloor(e.id, state.ClockMillis, floorMillis)
-	// The group's clock starts up to marginMillis below the ceiling. Until it gets there, the
-	// physical part of timestamps stands still, and so do the lifetimes of transactions' locks.
+	p.ID = idFloor(e.id, state.ClockMillis, clockMillis+marginMillis)
+	p.ID = max(p.ID, state.CreptID(clockMillis))
 	state.Generation = p.Generation
 	state.Ceiling = p.Timestamp
 	state.ClockMillis = clockMillis
@@ -404,9 +404,13 @@ func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
 
 // weighClocks returns the time that the wall clocks agree on, and adds the caveats about relying on
 // it.
-func (p *Plan) weighClocks(walls []int64) int64 {
+func (p *Plan) weighClocks(walls []int64, call rollCall) int64 {
 	p.Clocks = len(walls)
 	agreed := agreedMillis(walls)
+	if call.IsConclusive {
+		// The horizon keeps the order, and a time that is too late could never be taken back.
+		agreed = reachedMillis(walls)
+	}
 	if spread := slices.Max(walls) - slices.Min(walls); spread > marginMillis/2 {
 		p.caveat("The wall clocks are up to %d s apart. The one believed says %s: "+
 			"if that is wrong, set them first.",
@@ -422,11 +426,16 @@ func (p *Plan) weighClocks(walls []int64) int64 {
 	return agreed
 }
 
+// reachedMillis sorts the clocks, and returns the latest time that most of them have reached.
+func reachedMillis(walls []int64) int64 {
+	slices.Sort(walls)
+	return walls[(len(walls)-1)/2]
+}
+
 // agreedMillis is the median. Of two in the middle it takes the later, since a floor that is too
 // high is safe, unless the later is absurdly far ahead.
 func agreedMillis(walls []int64) int64 {
-	slices.Sort(walls)
-	earlier := walls[(len(walls)-1)/2]
+	earlier := reachedMillis(walls)
 	later := walls[len(walls)/2]
 	if later-earlier > absurdMillis {
 		return earlier

@@ -23,6 +23,7 @@ import (
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -113,6 +114,8 @@ type rollCall struct {
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
 	runsOutIn time.Duration
+	// age is a time that has passed since the newest roll was published, by no wall clock.
+	age time.Duration
 }
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
@@ -143,6 +146,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		}
 	}
 	var answered []uint64
+	var ages []time.Duration
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[addr]
@@ -168,6 +172,10 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept.Age = 0
 		}
 		c.runsOutIn = max(c.runsOutIn, r.RunsOutIn(kept.Age))
+		if r.Version == c.newest.Version {
+			ages = append(ages, max(kept.Age, 0))
+			c.age = slices.Min(ages)
+		}
 	}
 	if len(answered) == 0 {
 		c.runsOutIn = c.newest.RunsOutIn(0)
@@ -218,8 +226,11 @@ func (c rollCall) weigh(e *evidence, nodes map[string]*pdext.RecoveryInfo) {
 	}
 }
 
-// leastClockMillis is the time from which a floor is above the horizon.
-func (c rollCall) leastClockMillis() int64 { return c.newest.HorizonMillis + 1 - marginMillis }
+// leastClockMillis is the time from which the usual lead of a ceiling passes the horizon. A
+// generation that began any further ahead would use up the margin of the next (see guessWait).
+func (c rollCall) leastClockMillis() int64 {
+	return c.newest.HorizonMillis + 1 - oracle.WindowMillis
+}
 
 // wait is how long the new generation must wait for the horizon. If the old group has surely
 // stopped, that only keeps the new one's clock from beginning ahead of the wall clocks.
@@ -227,8 +238,8 @@ func (c rollCall) wait(oldGroupMayRun bool, wallMillis int64) time.Duration {
 	if !c.hasRoll() {
 		return 0
 	}
-	lead := time.Duration(max(c.leastClockMillis()-wallMillis, 0)) * time.Millisecond
-	wait := min(lead, c.newest.RunsOutIn(0)) // Any more is the fault of slow wall clocks.
+	nowMillis := max(wallMillis, c.newest.ClockMillis+c.age.Milliseconds())
+	wait := time.Duration(max(c.leastClockMillis()-nowMillis, 0)) * time.Millisecond
 	if oldGroupMayRun {
 		return max(wait, c.runsOutIn)
 	}

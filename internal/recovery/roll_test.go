@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -75,7 +74,8 @@ func TestARestoreTakesItsFloorsAndItsLossesFromTheRoll(t *testing.T) {
 	if err := errors.Join(err, k.CheckClocks(p)); err != nil {
 		t.Fatal(err)
 	}
-	if p.Timestamp.Millis() <= horizon || p.ID < k.roll.HorizonID || p.Wait > 36*time.Second {
+	leadMillis := p.Timestamp.Millis() - now - p.Wait.Milliseconds()
+	if p.Timestamp.Millis() != horizon+1 || p.ID < k.roll.HorizonID || leadMillis != 3000 {
 		t.Errorf("the plan is not just above the horizon: %+v", p)
 	}
 	if !registry.IsGivenUp(p.State.Records, 9) || fmt.Sprint(p.Revoked) != "[gateway/shop]" ||

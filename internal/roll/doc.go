@@ -19,8 +19,9 @@
 //     keepers have synced it, and half of the keepers of the last roll that was settled.
 //  2. Settle before acting. No timestamp or ID passes the settled horizon, and no range is rebuilt
 //     until a settled roll says who was given up.
-//  3. The group stops 10 s short of the horizon, unless it hears every member under the voter ID
-//     that the keepers' rolls give it, and those are at least three (leadership/horizon.go).
+//  3. The group stops 10 s short of the horizon, and 30 s after it published its last settled roll
+//     (leadership/deadline.go). It goes on only if it hears every member under the voter ID that
+//     the keepers' rolls give it, and those are at least three (leadership/horizon.go).
 //  4. A recovery takes the newest roll that it finds, and needs a promise from so many of that
 //     roll's keepers that the rest, even with two old disks, are under half. With up to six keepers
 //     it needs all, and three or four outlast only one old disk. A keeper that has promised stores
@@ -39,7 +40,7 @@
 //
 // So the horizon is above all that was handed out, whatever any wall clock says. An old majority
 // that is only cut off cannot renew it. A survivor that is no copy has also given up its voter ID,
-// so that majority stops when the horizon runs out. That alone rests on its clocks, which must run.
+// so that majority stops at its deadline. That alone rests on clocks: its monotonic ones must run.
 //
 // # What only an operator knows
 //

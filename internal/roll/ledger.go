@@ -54,6 +54,7 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 		// A recovery may find the first roll even if it is never settled, so it binds at once.
 		horizon = horizonOf(next)
 	}
+	horizon.IsSettled = false
 	if !slices.Equal(horizon.Voters, horizonOf(next).Voters) {
 		horizon.Voters = nil // Until this roll is settled, a recovery may go by either list.
 	}
@@ -65,9 +66,11 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 
 // settling returns the records that say that the latest roll is settled.
 func (l Ledger) settling() map[string][]byte {
+	horizon := horizonOf(l.Latest)
+	horizon.IsSettled = true
 	return map[string][]byte{
 		LedgerKey:             encode(Ledger{Latest: l.Latest, IsSettled: true}),
-		leadership.HorizonKey: encode(horizonOf(l.Latest)),
+		leadership.HorizonKey: encode(horizon),
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// leadMillis is how far a new roll's horizon is ahead of the group's clock, and renewMillis is
 	// how often it is renewed. Without the reserve, that leaves 25 to 30 s in which keepers may be
 	// away, and it is as long that a recovery may have to wait.
-	leadMillis  = 40_000
+	leadMillis  = int64(leadership.RollLease/time.Millisecond) + leadership.ReserveMillis
 	renewMillis = 5000
 	// spareIDs is how far the horizon is at least ahead of the last ID.
 	spareIDs = 1 << 24
@@ -136,13 +136,15 @@ func (p *Publisher) Step(
 	}
 	next := p.draft(now, state, contents, ledger)
 	isPatient := isOwn && !ledger.IsSettled && now-p.publishedAt < patience
+	// The roll's deadline draws near even while the group's clock leaves time out.
+	isOld := now-p.publishedAt >= renewMillis*time.Millisecond
 	switch {
 	case len(next.Counted()) == 0 && exists:
 		// Every keeper is lost, and no node can succeed them, so the cluster has no roll again.
 		return map[string][]byte{LedgerKey: nil, leadership.HorizonKey: nil}, nil
 	case len(next.Counted()) == 0 || isPatient:
 		// There is nobody to send it to, or the last one may yet be settled.
-	case !isOwn || p.isOutdated(ledger.Latest, next, state):
+	case !isOwn || isOld || p.isOutdated(ledger.Latest, next, state):
 		p.records = contents.Records
 		p.publishedAt = now
 		p.publishedBy = 0

@@ -165,8 +165,8 @@ func (r Roll) Judge(answered, switchedOff []uint64) Verdict {
 }
 
 // RunsOutIn is how much longer a group that cannot renew the roll may go on, if a keeper stored it
-// at least that long ago. It needs no wall clock. It allows for a group's clock that is being
-// slowed by a tenth, and for the second in which a member still counts as heard.
+// at least that long ago. It needs no wall clock, and outlasts leadership.RollLease. It allows for
+// clocks that are slow by a tenth, and for the second in which a member still counts as heard.
 func (r Roll) RunsOutIn(age time.Duration) time.Duration {
 	lastsMillis := r.HorizonMillis - leadership.ReserveMillis - r.ClockMillis
 	lasts := time.Duration(lastsMillis) * time.Millisecond

@@ -270,7 +270,7 @@ func (s *server) bootstrap(
 		return saveIdentity(d, *who)
 	}
 	taken, err := coord.Call(ctx, c.PD.GetRegionByID, &pdpb.GetRegionByIDRequest{
-		Header:   c.Header(),
+		Header:   c.LookupHeader(),
 		RegionId: who.Proposed.Id,
 	})
 	if err != nil {

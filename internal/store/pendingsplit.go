@@ -193,7 +193,7 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 	offers := n.copies.offeredInPlaceOf(r, n.now)
 	c := n.coordinator.Leader()
 	request := &pdpb.BatchScanRegionsRequest{
-		Header: c.Header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
+		Header: c.LookupHeader(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
 	}
 	n.inBackground(func(p *process) {
 		answer, err := coord.Call(p.backgroundCtx, c.PD.BatchScanRegions, request)

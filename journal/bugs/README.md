@@ -26,6 +26,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
 - [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
 - [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.
+- [slow-clock-stops-timestamps](slow-clock-stops-timestamps.md): one slow wall clock turned a pause into a lasting stop.
 - [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.
 - [unapplied-demotion](unapplied-demotion.md): a deposed leader passed the quorum check.
 - [vote-back](vote-back.md): a member that was paused stays without its vote for up to a minute.
@@ -58,14 +59,20 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [forgotten-dead-node](forgotten-dead-node.md): one dead node that a restore forgot stops all its ranges.
 - [hasty-recovery](hasty-recovery.md): a recovery ended a regrouping that was under way, and was not finished.
 - [id-beyond-horizon](id-beyond-horizon.md): a restore could give a new node's ID again.
+- [ids-outrun-their-floor](ids-outrun-their-floor.md): large splits took IDs faster than their floor grew.
+- [lone-recovery-wrong-date](lone-recovery-wrong-date.md): one wrong date at a reboot moved a group of one 300 days ahead.
 - [name-reused-after-restore](name-reused-after-restore.md): a restore forgot which names had been removed.
 - [named-survivor](named-survivor.md): a restore serves old data after a true `--switched-off`.
 - [no-witness-left](no-witness-left.md): old data is served once every witness of the newer data is gone.
 - [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
+- [old-majority-drops-long-pause](old-majority-drops-long-pause.md): a replaced majority woke from one pause, and gave lower timestamps.
+- [old-majority-drops-pauses](old-majority-drops-pauses.md): a replaced majority forgot its pauses, and gave lower timestamps.
 - [recover-at-stranger](recover-at-stranger.md): `recover` could ask a member that had never been added, and was refused.
 - [recover-beside-live](recover-beside-live.md): `recover` starts a second group beside a majority that the operator can reach.
+- [recover-leaves-time-behind](recover-leaves-time-behind.md): after `recover`, timestamps ran half a minute behind.
 - [recover-unreached-majority](recover-unreached-majority.md): `recover` beside a majority that nobody can reach starts a second group.
 - [removed-keepers](removed-keepers.md): `node remove` lets a replaced majority serve timestamps again.
+- [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
@@ -78,6 +85,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
 - [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.
+- [second-recovery-by-clocks](second-recovery-by-clocks.md): a recovery by the clocks, just after one by the roll, went back.
 - [shut-out-on-roll](shut-out-on-roll.md): a second rebuild could let in the nodes that the first gave up.
 - [stale-voucher](stale-voucher.md): a member that knew its disk to be old vouched for a recovery.
 - [uncommitted-first-roll](uncommitted-first-roll.md): a recovery trusts a first roll that bound nobody.

@@ -12,7 +12,7 @@ would have done the same for 5 s, and so would a `restore`. [restore-lead-adds-u
 
 **Fix.** A plan that has no conclusive roll waits its margin out, as Spanner's commit wait does. The generation begins 10 s later, with the usual lead of 3 s
 (`guessWait` in `internal/recovery/plan.go`). The floor is thus 13 s above the clocks, so they may be 10 s slow. The number of the generation had no margin either, which the new test found, and now has the same. A recovery by the roll is unchanged, since it may run
-unattended and needs no clock. It still begins 10 s ahead, so just after one the clocks may be only 3 s slow.
+unattended and needs no clock. It still began 10 s ahead, until [second-recovery-by-clocks](second-recovery-by-clocks.md).
 
 **Weighed and rejected.**
 

@@ -73,7 +73,7 @@ func (p *Placement) getRegion(
 ) (*pdpb.GetRegionResponse, error) {
 	route := new(pdpb.Region)
 	header, err := p.answerBootstrapped(ctx, h, func(l *placement.Leader) error {
-		return l.Route(ctx, func(routes *placement.Routes) {
+		return routerFor(l, h)(ctx, func(routes *placement.Routes) {
 			if found := find(routes); found != nil {
 				route = routeOf(*found)
 			}
@@ -86,6 +86,17 @@ func (p *Placement) getRegion(
 		DownPeers:    route.DownPeers,
 		PendingPeers: route.PendingPeers,
 	}, err
+}
+
+// router is placement.Leader.Route, or its like.
+type router func(context.Context, func(*placement.Routes)) error
+
+// routerFor tells a storage node from a gateway by the fence in its request.
+func routerFor(l *placement.Leader, h *pdpb.RequestHeader) router {
+	if _, isNode := pdext.KnownFence(h); isNode {
+		return l.RouteForNode
+	}
+	return l.Route
 }
 
 func routeOf(r rangemap.Range) *pdpb.Region {
@@ -198,7 +209,7 @@ func (p *Placement) ScanRegions(
 ) (out *pdpb.ScanRegionsResponse, err error) {
 	out = new(pdpb.ScanRegionsResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		out.Regions, err = scan(ctx, l,
+		out.Regions, err = scan(ctx, routerFor(l, r.Header),
 			[]*pdpb.KeyRange{{StartKey: r.StartKey, EndKey: r.EndKey}}, r.Limit, false)
 		for _, route := range out.Regions {
 			if route.Leader == nil {
@@ -230,7 +241,8 @@ func (p *Placement) BatchScanRegions(
 						placement.ErrInvalid))
 			}
 		}
-		out.Regions, err = scan(ctx, l, r.Ranges, r.Limit, r.ContainAllKeyRange)
+		out.Regions, err = scan(ctx, routerFor(l, r.Header),
+			r.Ranges, r.Limit, r.ContainAllKeyRange)
 		return err
 	})
 	return out, err
@@ -239,7 +251,7 @@ func (p *Placement) BatchScanRegions(
 // scan lists the regions in spans, up to the limit that was asked for. With noGaps, it fails unless
 // they cover every key.
 func scan(
-	ctx context.Context, l *placement.Leader, spans []*pdpb.KeyRange, asked int32, noGaps bool,
+	ctx context.Context, route router, spans []*pdpb.KeyRange, asked int32, noGaps bool,
 ) ([]*pdpb.Region, error) {
 	limit := maxScan
 	if asked > 0 {
@@ -252,7 +264,7 @@ func scan(
 		defer longScans.Release(1)
 	}
 	var found []rangemap.Range
-	err := l.Route(ctx, func(routes *placement.Routes) {
+	err := route(ctx, func(routes *placement.Routes) {
 		for _, span := range spans {
 			found = routes.Scan(found, span.GetStartKey(), span.GetEndKey(), limit)
 		}

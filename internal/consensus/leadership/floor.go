@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"time"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -24,9 +26,11 @@ const (
 	// which a timestamp can be ahead of that clock, and the error of the estimate.
 	FloorMarginMillis = 10_000
 	// The floor for IDs grows by IDsPerMilli for each millisecond since idEpochMillis, the start of
-	// 2026. That is faster than a group can hand IDs out.
+	// 2026. No leader hands IDs out faster than that (WaitForIDs).
 	IDsPerMilli   = 1000
 	idEpochMillis = 1_767_225_600_000
+	// IDs that are ahead of that floor grow idCreepDivisor times slower, so that it catches up.
+	idCreepDivisor = 2
 	// A ceiling that is far ahead of the clock, as after a recovery, creeps on by under 1 ms in
 	// every creepDivisor ms. That is room for 26 million timestamps a second, or ten failovers.
 	creepDivisor = 10
@@ -38,6 +42,22 @@ func IDFloorAt(millis int64) uint64 { return IDsPerMilli * uint64(max(millis-idE
 // LastID is the ID above which a new leader begins. The term of a regrouping that took no floor
 // from the time is too small to matter here.
 func (s State) LastID() uint64 { return max(s.IDs, IDFloorAt(int64(s.RegroupTerm))) }
+
+// WaitForIDs is how long a leader must wait, and hand out no others, before it gives count IDs that
+// end at last. IDs may be ahead of the floor for the time: by a floor's margin, or because they
+// have leapt past another generation's. But no load may add to that lead, or a successor that has
+// only the time to go by would repeat them.
+func (s State) WaitForIDs(last, count uint64) time.Duration {
+	floor := IDFloorAt(s.ClockMillis)
+	ahead := min(count, max(last, floor)-floor)
+	return time.Duration(ahead) * (idCreepDivisor * time.Millisecond / IDsPerMilli)
+}
+
+// CreptID is how far IDs can have got by a time, if they have been ahead of their floor ever since
+// this state.
+func (s State) CreptID(millis int64) uint64 {
+	return s.IDs + (IDFloorAt(max(millis, s.ClockMillis))-IDFloorAt(s.ClockMillis))/idCreepDivisor
+}
 
 // takeFloors sets the floors of a term that is about to open. Every leader but a cluster's first
 // takes one for IDs, which costs nothing. The one for timestamps may have to wait for the storage
@@ -53,7 +73,7 @@ func (n *Node) takeFloors(restarted bool) {
 	n.leading.idFloor = IDFloorAt(millis)
 	if restarted || n.termIsFloor() {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
-		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
+		n.leading.idFloor = max(IDFloorAt(millis+FloorMarginMillis), n.state.CreptID(millis))
 		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
 	}
 }

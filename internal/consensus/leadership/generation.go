@@ -61,6 +61,7 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 	}
 	n.leaveGeneration(cluster, generation)
 	n.rejoin.recovering = true
+	n.rejoin.pausedBefore = n.paused
 	n.rejoin.wanted = survivors
 	return nil
 }
@@ -93,7 +94,8 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	s.Participants = nil
 	s.Era.IsOpen = false
 	// Without this, the only voter would be a majority of the wall clocks, and believe its own.
-	n.clock.Follow(n.Now, s.ClockMillis, 0)
+	// The plan has counted its own wait, but a pause of this process may have prolonged that.
+	n.clock.Follow(n.Now, s.ClockMillis, (n.paused - r.pausedBefore).Milliseconds())
 	n.regrouped = false
 	n.adoptState(s)
 	return nil
@@ -119,6 +121,7 @@ func (n *Node) leaveGeneration(cluster, later uint64) {
 		n.writes.schedule()
 	}
 	n.peers = nil
+	n.rollDeadline = 0
 	n.resign(Stale)
 	n.state = State{Cluster: cluster, Generation: later, Members: members}
 }

@@ -143,13 +143,9 @@ func (n *Node) grantsEnd() time.Duration {
 }
 
 // endApart is when a holder that does not lead must stop, because the clock has reached its ceiling
-// or the horizon's reserve. Only the leader can tell whether timestamps may go on from there.
+// or the roll has run out. Only the leader can tell whether timestamps may go on from there.
 func (n *Node) endApart() time.Duration {
-	endMillis := n.usableCeiling().Millis()
-	if h := n.horizon(); h != nil {
-		endMillis = min(endMillis, h.Millis-ReserveMillis)
-	}
-	return n.reaches(endMillis)
+	return min(n.reaches(n.usableCeiling().Millis()), n.rollEnd())
 }
 
 // reaches is when the group's clock shows a time, if all that it has left out has really passed.

@@ -17,9 +17,9 @@ import (
 // The ceiling stops following the clock ReserveMillis short of it. A group that hears all its
 // members knows that none of them has begun a recovery, and counts on through that reserve. It goes
 // by their voter IDs, since a name can pass to a second machine while the first recovers. Any other
-// group stops there, since a recovery may be waiting out just that time. A floor may put the
-// ceiling beyond the horizon, and timestamps then wait for a later one. Quorum checks and commits
-// never wait, since the horizon could not be renewed without them.
+// group stops there, or at the roll's deadline, which a recovery may be waiting out (deadline.go).
+// A floor may put the ceiling beyond the horizon, and timestamps then wait for a later one. Quorum
+// checks and commits never wait, since the horizon could not be renewed without them.
 
 const (
 	// HorizonKey is the key of the Horizon in the log. Without that record there is no limit.
@@ -45,6 +45,8 @@ type Horizon struct {
 	// Voters are the members' voter IDs, learners' too, as every roll that a recovery may find has
 	// them. It is empty while those rolls differ in that, and there is then no reserve.
 	Voters []ID `json:"voters,omitempty"`
+	// IsSettled is false from when a roll is published until it is settled.
+	IsSettled bool `json:"is_settled,omitempty"`
 }
 
 // HorizonIn returns false if a log's records set no limit.
@@ -83,8 +85,7 @@ func (n *Node) horizon() *horizonWatch {
 // enter the reserve.
 func (n *Node) ceilingClock(clockMillis int64) int64 {
 	if h := n.horizon(); h != nil {
-		windowMillis := oracle.CeilingAbove(0, 0).Millis()
-		return min(clockMillis, h.Millis-ReserveMillis-windowMillis)
+		return min(clockMillis, h.Millis-ReserveMillis-oracle.WindowMillis)
 	}
 	return clockMillis
 }
@@ -103,13 +104,8 @@ func (n *Node) timestampsEnd() time.Duration {
 	if h == nil {
 		return math.MaxInt64
 	}
-	// Time that the clock has left out may really have passed.
-	endMillis := h.Millis - ReserveMillis - n.clock.Millis(0) - n.clock.SkippedMillis()
-	end := time.Duration(endMillis) * time.Millisecond
-	if end < n.Now+AllHeardLease {
-		end = max(end, n.allHeardUntil(h.Voters))
-	}
-	if n.state.Ceiling.Millis() > h.Millis {
+	end := n.replaceableAt()
+	if n.state.Ceiling.Millis() > h.Millis || n.lone.doubtedMillis > 0 {
 		end = 0
 	}
 	lateMillis := n.clock.Millis(n.Now) - n.state.Ceiling.Millis()

@@ -6,8 +6,8 @@ package leadership
 // Those can only hold time back, so storage nodes that lie cannot move it ahead.
 //
 // A leader hears the keepers only once its term is open. After a restart it therefore opens the
-// term at the time in its log, and counts the rest of what its wall clock says as skipped. Skipped
-// time counts against the horizon, so a leader that a recovery has replaced meanwhile stays silent.
+// term at the time in its log, and counts the rest of what its wall clock says as skipped. It gives
+// no timestamp until the keepers have ended that doubt, since one could be far behind the time.
 // See journal/bugs/lone-voter-clock.md.
 
 // loneClock is what a leader knows of the time besides its own wall clock.
@@ -38,7 +38,7 @@ func (n *Node) resumeClock(walls []int64) {
 	}
 	// A regrouping's term is a floor from the clocks of all who took part.
 	agreedMillis := int64(n.state.RegroupTerm) - FloorMarginMillis
-	if !n.regrouped {
+	if !n.regrouped || len(n.state.Participants) == 1 {
 		agreedMillis = 0
 	}
 	n.clock.Resume(n.Now, max(n.state.ClockMillis, agreedMillis), nil, 1)
@@ -55,7 +55,6 @@ func (n *Node) steerClock(walls []int64) {
 }
 
 // HearKeepersClock tells a leader the Unix time on the keepers that have settled a roll of its own.
-// That they have done so also shows that no recovery has replaced it while it was down.
 func (n *Node) HearKeepersClock(t Time, millis int64) {
 	n.advanceTime(t)
 	n.lone.keepersOffsetMillis = millis - n.Now.Milliseconds()

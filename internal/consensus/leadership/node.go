@@ -110,6 +110,8 @@ type Node struct {
 	// passedMillis is a time that no later timestamp is below (notePassedTime).
 	passedMillis int64
 	horizonWatch horizonWatch
+	// rollDeadline is zero until this process has learnt one in its generation (deadline.go).
+	rollDeadline time.Duration
 	leaderZones  leaderZones
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock

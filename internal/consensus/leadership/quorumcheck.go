@@ -120,6 +120,8 @@ type ServingState struct {
 	passedMillis int64
 	// timestampsEnd is when the horizon runs out (horizon.go).
 	timestampsEnd time.Duration
+	// replaceableAt is zero unless the member leads (deadline.go).
+	replaceableAt time.Duration
 	leaseMoves    uint64
 	expectsLease  bool
 }
@@ -150,6 +152,10 @@ func (s *ServingState) ExpectsLease() bool { return s.expectsLease }
 // HoldsLease says whether the member leads, as far as it can tell without asking the others. A
 // leader that was paused can be wrong about that, so the answer is only good as a hint.
 func (s *ServingState) HoldsLease(now time.Duration) bool { return s.term.grants(now) }
+
+// MayBeReplaced is false if the member leads, and knows that no recovery has replaced its group.
+// A quorum check cannot show that, since a recovery needs no majority.
+func (s *ServingState) MayBeReplaced(now time.Duration) bool { return now >= s.replaceableAt }
 
 // ReplyToPoll answers a frontend that asks for count timestamps, or makes a TermCheck. With a count
 // of zero, the frontend only wants to confirm who grants timestamps.
@@ -194,6 +200,7 @@ func (n *Node) currentServingState() *ServingState {
 	}
 	if s.term.serves {
 		s.idFloor = n.leading.idFloor
+		s.replaceableAt = n.replaceableAt()
 	}
 	if s.timestamps.serves {
 		s.oracle = n.oracle()

@@ -107,6 +107,7 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 		m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
+		n.inheritDeadline(m)
 	}
 }
 

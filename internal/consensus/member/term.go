@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 
 // ErrNoTakeover says that a handover was begun, and did not complete in time.
 var ErrNoTakeover = errors.New("the successor did not take over in time, but still may")
+
+// errMayBeReplaced is the answer of a leader whose roll has run out.
+var errMayBeReplaced = errors.New("too few storage nodes have stored the latest roll, so a " +
+	"recovery may have replaced this group: see `meridian status`")
 
 // Term is one period in which this member leads. It begins once the member has applied all entries
 // of earlier terms. A task that outlives its Term can do no harm, even if the member leads again
@@ -130,6 +135,24 @@ func (t *Term) Confirm(ctx context.Context) error {
 	}
 	fence, err := t.member.frontend.ConfirmTerm(ctx)
 	return confirmation(ctx, t.fence, fence, err)
+}
+
+// ConfirmGeneration returns nil only if no recovery had replaced the group when it was called. Like
+// a request for a timestamp it waits a little, in case a roll is about to be settled.
+func (t *Term) ConfirmGeneration(ctx context.Context) error {
+	m := t.member
+	now := m.config.Machine.Now
+	for began := now(); m.ServingState().MayBeReplaced(now()); time.Sleep(retryPropose) {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case m.published.Load().term != t:
+			return ErrNotLeader
+		case now()-began > holdTimeout:
+			return errMayBeReplaced
+		}
+	}
+	return nil
 }
 
 // ConfirmLeader returns the fence of the member that leads now, by a quorum check. Until an upgrade
@@ -241,6 +264,9 @@ func (t *Term) advanceIDs(ctx context.Context, floor, n uint64) (last uint64, er
 		return 0, fmt.Errorf("%d IDs above %d are more than there are: ask for fewer", n, last)
 	}
 	last += n
+	if wait := t.member.State().WaitForIDs(last, n); wait > 0 && !machine.Sleep(ctx, wait) {
+		return 0, ctx.Err()
+	}
 	if last > t.reservedID {
 		// The proposal must not read last. Returning overwrites that, and the loop may run the
 		// proposal after this call has given up and returned.

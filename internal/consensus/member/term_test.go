@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,5 +99,23 @@ func TestAReservationOfIDsMayOutliveItsCaller(t *testing.T) {
 	proposal(m.time())
 	if <-failed == nil {
 		t.Error("an ID was given out, although none was reserved")
+	}
+}
+
+// A successor may have only the time to go by. The IDs begin at their floor, as after a failover,
+// or ahead of it, as after a restart or a leap.
+func TestNoLoadTakesIDsFasterThanTheirFloorGrows(t *testing.T) {
+	for _, lead := range []time.Duration{0, 10 * time.Second, time.Hour} {
+		term := leadAlone(t)
+		ctx := labtest.Context(t)
+		floor := func() uint64 { return leadership.IDFloorAt(time.Now().Add(lead).UnixMilli()) }
+		labtest.Must(t, term.RaiseIDs(ctx, floor()))
+		for range 3 {
+			last, err := term.advanceIDs(ctx, 0, 1<<17)
+			labtest.Must(t, err)
+			if limit := floor(); last > limit {
+				t.Fatalf("IDs that began %v ahead have gained %d on the time", lead, last-limit)
+			}
+		}
 	}
 }

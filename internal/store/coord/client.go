@@ -274,6 +274,10 @@ func (c *Leader) FencedHeader(known leadership.Fence) *pdpb.RequestHeader {
 	return header
 }
 
+// LookupHeader is for a lookup of routes. Its fence says that the caller is a storage node, which
+// is answered even while gateways are not.
+func (c *Leader) LookupHeader() *pdpb.RequestHeader { return c.FencedHeader(c.Fence) }
+
 // ListNodes includes those that were removed, and is empty before the bootstrap.
 func (c *Leader) ListNodes(ctx context.Context) ([]*metapb.Store, error) {
 	c.mu.Lock()

@@ -76,7 +76,7 @@ func (a *Asker) findLeader(ctx context.Context, key []byte) (uint64, error) {
 	defer a.questions.Release(1)
 	c := a.Coordinator.Leader()
 	route, err := coord.Call(ctx, c.PD.GetRegion, &pdpb.GetRegionRequest{
-		Header: c.Header(), RegionKey: keycodec.Encode(key),
+		Header: c.LookupHeader(), RegionKey: keycodec.Encode(key),
 	})
 	if err != nil {
 		return 0, err

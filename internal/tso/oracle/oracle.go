@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// windowMillis is how far the ceiling runs ahead of the clock. The leader can go on serving for
+	// WindowMillis is how far the ceiling runs ahead of the clock. The leader can go on serving for
 	// that long while its disks are slow. It is also the most that timestamps jump ahead at a
 	// failover.
-	windowMillis = 3000
+	WindowMillis = 3000
 	// After a failover, timestamps are ahead of the clock. The ceiling then stays only MarginMillis
 	// above the last timestamp, which is room for 2.6 million more. So another failover adds no
 	// more than that to their lead.
@@ -94,11 +94,11 @@ func Wanted(
 // than they take in real time. Wanted widens it after 10 ms.
 func FirstCeiling(floor timestamp.Timestamp, clockMillis int64) timestamp.Timestamp {
 	const firstMarginMillis = 2
-	return timestamp.At(max(clockMillis+windowMillis, floor.Millis()+firstMarginMillis))
+	return timestamp.At(max(clockMillis+WindowMillis, floor.Millis()+firstMarginMillis))
 }
 
 // CeilingAbove is the ceiling that the clock and the last timestamp call for. It is anchored to the
 // clock and not to the old ceiling, or each failover would push timestamps another window ahead.
 func CeilingAbove(issued timestamp.Timestamp, clockMillis int64) timestamp.Timestamp {
-	return timestamp.At(max(clockMillis+windowMillis, issued.Millis()+MarginMillis))
+	return timestamp.At(max(clockMillis+WindowMillis, issued.Millis()+MarginMillis))
 }

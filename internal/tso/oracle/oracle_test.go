@@ -64,7 +64,7 @@ func TestAGreedyClientCannotPushTimeAway(t *testing.T) {
 		}
 	}
 	ahead := last.Millis() - time.Minute.Milliseconds()
-	if ahead > windowMillis+MarginMillis || ahead < 0 {
+	if ahead > WindowMillis+MarginMillis || ahead < 0 {
 		t.Fatalf("timestamps are %d ms ahead", ahead)
 	}
 }

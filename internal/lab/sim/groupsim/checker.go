@@ -39,6 +39,9 @@ type checker struct {
 	// highest in any of them.
 	log     map[position]summary
 	ceiling timestamp.Timestamp
+	// beganByRoll has the generations whose recoveries took nobody's word that the old group was
+	// switched off.
+	beganByRoll map[uint64]bool
 	// wronglyConfirmed is the last deposed leader that was reported, which needs no second report.
 	wronglyConfirmed leadership.Fence
 	// passedMillis is the latest time that a leader has said no further timestamp is below.
@@ -92,11 +95,12 @@ func (m *Member) checksumOfRecords(state leadership.State) uint32 {
 
 func newChecker() checker {
 	return checker{
-		answeredAt: map[string]time.Duration{},
-		given:      map[timestamp.Timestamp]bool{},
-		leaders:    map[leadership.Fence]process{},
-		granters:   map[tenure]process{},
-		log:        map[position]summary{},
+		answeredAt:  map[string]time.Duration{},
+		given:       map[timestamp.Timestamp]bool{},
+		leaders:     map[leadership.Fence]process{},
+		granters:    map[tenure]process{},
+		beganByRoll: map[uint64]bool{},
+		log:         map[position]summary{},
 	}
 }
 
@@ -244,7 +248,11 @@ func (w *World) checkTerms() {
 			continue
 		}
 		fence := leader.serving.Fence()
-		if fence.Generation != w.checker.newest.Generation || !fence.Before(w.checker.newest) {
+		// Only the roll stops a generation that has been replaced, as in Term.ConfirmGeneration.
+		isReplaced := fence.Generation != w.checker.newest.Generation
+		givesRoutes := w.checker.beganByRoll[w.checker.newest.Generation] &&
+			!leader.serving.MayBeReplaced(leader.monotonic())
+		if (isReplaced && !givesRoutes) || !fence.Before(w.checker.newest) {
 			continue
 		}
 		var tally leadership.QuorumTally

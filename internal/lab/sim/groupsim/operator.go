@@ -142,6 +142,7 @@ func (r recoveryRun) awaitPromises(survey recovery.Survey, first recovery.Plan, 
 			r.end(err)
 			return
 		}
+		w.checker.beganByRoll[plan.Generation] = plan.IsBounded && len(survey.SwitchedOff) == 0
 		w.waitEnds = max(w.waitEnds, w.now+plan.Wait)
 		r.asked.after(plan.Wait, func() { r.start(plan) })
 		if r.onWait != nil {

@@ -196,8 +196,17 @@ func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
 // Every member answers the second recovery. But a's answer comes from a copy of its disk, while a
 // itself is cut off, and serves on as the only voter.
 func TestARecoveryOutwaitsAnOnlyVoterWhoseCopyHasAnswered(t *testing.T) {
+	recoverBesideAnOnlyVoter(t, 0)
+	recoverBesideAnOnlyVoter(t, 9*time.Second) // By such clocks the horizon is reached sooner.
+}
+
+func recoverBesideAnOnlyVoter(t *testing.T, fastBy time.Duration) {
 	playWithRoll(t, 3, 3, func(s scene) {
 		a, b := s.leaveOnlyVoter()
+		b.WallOffset = fastBy
+		for _, k := range s.keepers {
+			k.wallOffset = fastBy
+		}
 		twin := a.Clone()
 		twin.Reboot()
 		twin.TakeAddress()

@@ -37,7 +37,7 @@ func TestASecondRecoveryStartsAboveTheFirst(t *testing.T) {
 	}
 }
 
-// The first recovery goes by the roll, so it waits for no margin, and begins 10 s ahead.
+// The first recovery goes by the roll, so it waits for no margin.
 func TestARecoveryByTheClocksStartsAboveOneByTheRoll(t *testing.T) {
 	playWithRoll(t, 3, 3, func(s scene) {
 		a, b, c := s.three()
@@ -49,4 +49,22 @@ func TestARecoveryByTheClocksStartsAboveOneByTheRoll(t *testing.T) {
 		}
 		s.recoverUnawareOf(a, b, 2500*time.Millisecond)
 	})
+}
+
+// The horizon is far ahead when the first recovery is planned, or is near, or has passed.
+func TestARecoveryByTheRollLeavesTheNextItsWholeMargin(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 30 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint("after ", outage), func(t *testing.T) {
+			playWithRoll(t, 3, 3, func(s scene) {
+				a, b, c := s.three()
+				b.Reboot()
+				c.Reboot()
+				s.Run(outage)
+				if err := s.outcomeOf(recoveryRun{asked: a}); err != nil {
+					t.Fatal(err)
+				}
+				s.recoverUnawareOf(a, b, 9500*time.Millisecond)
+			})
+		})
+	}
 }
