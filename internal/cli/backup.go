@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/words"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/syncedfile"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -53,12 +55,13 @@ func (c backupCmd) read(ctx context.Context, m *machine.Machine) (s leadership.S
 	if c.Data != "" {
 		return member.StoredState(m, c.Data)
 	}
-	err = c.api.Post(ctx, "/api/backup", nil, &s)
+	err = c.api.Verbatim().Post(ctx, "/api/backup", nil, &s)
 	return s, err
 }
 
 func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
-	if _, err := os.Stat(c.File); err == nil {
+	isStream := isStream(c.File)
+	if _, err := os.Stat(c.File); err == nil && !isStream {
 		if err := c.confirm(ctx, "%s exists. Replace it?", c.File); err != nil {
 			return err
 		}
@@ -71,7 +74,11 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if err := state.CheckFormat(version.MaxFormatLevel); err != nil {
 		return cmdline.Refused(fmt.Errorf("the cluster %w", err))
 	}
-	if err := writeAtomically(c.File, recovery.EncodeBackup(state)); err != nil {
+	write := replaceTarget
+	if isStream {
+		write = writeToStream
+	}
+	if err := write(c.File, recovery.EncodeBackup(state)); err != nil {
 		return fmt.Errorf("cannot write %s (%w): choose another place", c.File, err)
 	}
 	summary := backupSummary{
@@ -80,30 +87,56 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 		time.UnixMilli(state.ClockMillis).UTC(),
 		len(registry.NodeAddrs(state.Records)),
 	}
-	return present(c.operatorFlags, summary, func(s backupSummary) {
-		fmt.Printf("Wrote %s: cluster %d, with %s, as of %s.\n",
-			s.File, s.Cluster, words.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
-	})
+	if isStdout(c.File) {
+		fmt.Fprintln(os.Stderr, summary)
+		return nil
+	}
+	return present(c.operatorFlags, summary, func(s backupSummary) { fmt.Println(s) })
 }
 
-// writeAtomically writes a temporary file, syncs it, and renames it over path. So a power failure
-// leaves either the old file or the new one, and never a part of a backup.
-func writeAtomically(path string, content []byte) error {
-	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
+func (s backupSummary) String() string {
+	return fmt.Sprintf("Wrote %s: cluster %d, with %s, as of %s.",
+		s.File, s.Cluster, words.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
+}
+
+// isStream says whether path is a pipe, a device or standard output, which must not be replaced.
+func isStream(path string) bool {
+	info, err := os.Stat(path)
+	return (err == nil && !info.Mode().IsRegular()) || isStdout(path)
+}
+
+func isStdout(path string) bool {
+	info, err := os.Stat(path)
+	stdout, _ := os.Stdout.Stat() // Nil is the same as no file.
+	return err == nil && os.SameFile(info, stdout)
+}
+
+func writeToStream(path string, content []byte) (err error) {
+	// Standard output is not opened again, which would fail for a socket, and rewind a file.
+	stream := os.Stdout
+	if !isStdout(path) {
+		stream, err = os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+	}
+	if _, err := stream.Write(content); err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	_, err = draft.Write(content)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	if err := stream.Sync(); !errors.Is(err, syscall.EINVAL) { // A pipe cannot be synced.
 		return err
 	}
-	if err := os.Rename(draft.Name(), path); err != nil {
-		return err
+	return nil
+}
+
+// replaceTarget replaces the file that path leads to, and leaves any link as it is.
+func replaceTarget(path string, content []byte) error {
+	if _, err := os.Lstat(path); err == nil {
+		path, err = filepath.EvalSymlinks(path)
+		if err != nil {
+			return err
+		}
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return syncedfile.Replace(path, content, 0o600)
 }

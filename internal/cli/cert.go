@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"crypto/x509"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -54,9 +56,36 @@ type certIssueCmd struct {
 	Days int        `default:"365" help:"How long it is valid."`
 	Out  string     `placeholder:"DIR" help:"Where to write it (default: NAME, beside the authority)."`
 	authorityFlag
+	yesFlag
 }
 
-func (c certIssueCmd) Run() error {
+// checkRenewal asks before another holder's key is destroyed, and says which hosts a renewal drops.
+func (c certIssueCmd) checkRenewal(ctx context.Context, dir string, holder trust.Caller) error {
+	old, oldHolder, err := trust.ReadCertificate(dir)
+	if err != nil {
+		return nil // There is no certificate to lose.
+	}
+	if oldHolder != holder {
+		return c.confirm(ctx, "%s has the key of %s, and --out chooses another directory. "+
+			"Replace that key with one for %s?", dir, oldHolder, holder)
+	}
+	isKept := func(host string) bool { return slices.Contains(c.Host, host) }
+	if dropped := slices.DeleteFunc(hostsOf(old), isKept); len(dropped) > 0 && len(c.Host) > 0 {
+		fmt.Printf("The certificate in %s is valid for %s, which --host leaves out.\n",
+			dir, strings.Join(dropped, ", "))
+	}
+	return nil
+}
+
+func hostsOf(cert *x509.Certificate) []string {
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+func (c certIssueCmd) Run(ctx context.Context) error {
 	const maxDays = 3650
 	if c.Days < 1 || c.Days > maxDays {
 		return cmdline.BadInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
@@ -67,6 +96,9 @@ func (c certIssueCmd) Run() error {
 	}
 	out := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name))
 	holder := trust.Caller{Role: c.Role, Name: c.Name}
+	if err := c.checkRenewal(ctx, out, holder); err != nil {
+		return err
+	}
 	lifetime := time.Duration(c.Days) * 24 * time.Hour
 	if err := authority.Issue(out, holder, c.Host, lifetime); err != nil {
 		return cmdline.BadInput(err)
@@ -92,10 +124,7 @@ func (c certShowCmd) Run() error {
 		return cmdline.BadInput(err)
 	}
 	cert := id.Certificate()
-	hosts := slices.Clone(cert.DNSNames)
-	for _, ip := range cert.IPAddresses {
-		hosts = append(hosts, ip.String())
-	}
+	hosts := hostsOf(cert)
 	if c.JSON {
 		return PrintJSON(map[string]any{
 			"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts,

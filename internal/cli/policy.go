@@ -157,7 +157,7 @@ func (f yesFlag) confirmRules(
 	ctx context.Context, api *adminclient.Client, edit func(planner.Rules) planner.Rules,
 ) error {
 	var listed []admin.Rule
-	if err := api.Get(ctx, "/api/rules", &listed); err != nil {
+	if err := api.Verbatim().Get(ctx, "/api/rules", &listed); err != nil {
 		return err
 	}
 	var before planner.Rules

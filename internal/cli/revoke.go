@@ -72,7 +72,10 @@ func (c *certRevokeCmd) request() (request admin.Revoke, what string, err error)
 		}
 		return admin.Revoke{Serial: c.Serial}, "the certificate " + c.Serial, nil
 	case c.Path == "" && c.Serial == "" && byHolder:
-		what = fmt.Sprintf("every certificate of %s %s, future ones too", c.Role, c.Name)
+		if _, _, err := trust.ReadCertificate(c.Name); err == nil && strings.Contains(c.Name, "/") {
+			return request, "", fmt.Errorf("%s is a path: give it without --role or --name", c.Name)
+		}
+		what = fmt.Sprintf("every certificate of %s %q, future ones too", c.Role, c.Name)
 		return admin.Revoke{Role: c.Role, Name: c.Name}, what, nil
 	}
 	return request, "", errors.New("give a path, or --serial, or --role with --name")

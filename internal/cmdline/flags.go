@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -53,7 +54,8 @@ func CheckAddr(flag, addr string) error {
 	if err == nil {
 		_, err = strconv.ParseUint(number, 10, 16)
 	}
-	if err != nil || strings.ContainsAny(host, " \t;,=/\"'") {
+	isOdd := strings.ContainsAny(host, " ;,=/\"'") || strings.ContainsFunc(host, unicode.IsControl)
+	if err != nil || isOdd {
 		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379",
 			flag, addr)
 	}

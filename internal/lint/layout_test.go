@@ -36,7 +36,7 @@ var (
 	// layers go from the inside out. A package may import its own layer and those before it.
 	layers = [][]string{
 		cores,
-		{"internal/logqueue", "internal/workgate", "internal/audit",
+		{"internal/logqueue", "internal/workgate", "internal/audit", "internal/syncedfile",
 			"internal/version", "internal/machine", "internal/trust", "internal/port",
 			"internal/protolimit", "internal/nonce", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp",

@@ -20,6 +20,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/logqueue"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -57,7 +58,8 @@ func (p Program) Main(args []string) {
 		return
 	}
 	if isRead { // Otherwise this write would keep a failed server from being restarted.
-		fmt.Fprintf(os.Stderr, "%s: %s\n", p.Name, strings.ReplaceAll(err.Error(), "\n", "; "))
+		why := strings.ReplaceAll(err.Error(), "\n", "; ")
+		fmt.Fprintf(os.Stderr, "%s: %s\n", p.Name, words.Printable(why))
 	}
 	if p.ExitCode != nil {
 		os.Exit(p.ExitCode(err))

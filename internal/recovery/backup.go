@@ -22,6 +22,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -38,7 +39,7 @@ const (
 
 // EncodeBackup returns the content of a backup file.
 func EncodeBackup(state leadership.State) []byte {
-	body, _ := json.Marshal(state) // It is a plain struct.
+	body, _ := json.Marshal(member.WithoutSecret(state)) // It is a plain struct.
 	return append(fmt.Appendf(nil, backupHeading, backupFormat, sha256.Sum256(body)), body...)
 }
 
@@ -66,5 +67,5 @@ func DecodeBackup(file []byte) (state leadership.State, err error) {
 	if err := state.CheckFormat(version.MaxFormatLevel); err != nil {
 		return leadership.State{}, err
 	}
-	return state, nil
+	return member.WithoutSecret(state), nil // An older `backup --data` left the secret in.
 }

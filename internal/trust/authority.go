@@ -18,6 +18,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/syncedfile"
 )
 
 const (
@@ -64,9 +66,11 @@ func NewAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(
-		replace(dir, CAFile, cert, 0o644), replace(dir, CAKeyFile, key, 0o600),
-	); err != nil {
+	if err := replace(dir, CAFile, cert, 0o644); err != nil {
+		return nil, err
+	}
+	// The key comes last, since a directory that has one is never written again.
+	if err := replace(dir, CAKeyFile, key, 0o600); err != nil {
 		return nil, err
 	}
 	return OpenAuthority(dir)
@@ -80,7 +84,10 @@ func holdsAuthority(dir string) bool {
 // OpenAuthority reads the authority in dir.
 func OpenAuthority(dir string) (*Authority, error) {
 	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
-	if err != nil {
+	if err != nil && holdsAuthority(dir) {
+		return nil, fmt.Errorf("the certificate authority in %s is unusable (%w): bring back a "+
+			"copy of it, or change the authority as docs/operating.md says", dir, err)
+	} else if err != nil {
 		return nil, fmt.Errorf(
 			"no certificate authority in %s (%w): make one with `meridian cert ca`", dir, err)
 	}
@@ -186,7 +193,7 @@ func sign(template *x509.Certificate, parent *tls.Certificate) (certPEM, keyPEM 
 // lockDir makes dir, and keeps other runs from writing to it until the result is closed. A key and
 // its certificate are two files, so two runs could otherwise each leave one.
 func lockDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := syncedfile.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(dir)
@@ -200,9 +207,5 @@ func lockDir(dir string) (*os.File, error) {
 
 // replace writes by renaming, since a running process may read the file at any moment.
 func replace(dir, name string, content []byte, mode os.FileMode) error {
-	path := filepath.Join(dir, name)
-	if err := os.WriteFile(path+".new", content, mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return syncedfile.Replace(filepath.Join(dir, name), content, mode)
 }

@@ -289,7 +289,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Certificates and revocation
 
+- [authority-lost-in-power-cut](authority-lost-in-power-cut.md): a power cut after `cert ca` lost the authority's key.
+- [cert-issue-overwrites-other-role](cert-issue-overwrites-other-role.md): `cert issue` destroyed another role's key without asking.
 - [cert-issue-race](cert-issue-race.md): two runs of `cert issue` left a key and a certificate that did not match.
+- [disk-backup-has-secret](disk-backup-has-secret.md): `backup --data` wrote the members' secret for proofs into the backup.
 - [expired-connection](expired-connection.md): an open connection outlasts its certificate's expiry.
 - [expiring-authority](expiring-authority.md): nothing warned of an authority that expired before its certificates.
 - [foreign-revocations](foreign-revocations.md): a cluster took over another cluster's revocations, for good.
@@ -299,6 +302,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [renewal-missed-by-handshake](renewal-missed-by-handshake.md): a connection just after a renewal could get the old certificate.
 - [revoked-member-alone](revoked-member-alone.md): a process that hears no honest member believes a revoked one.
 - [revoked-member](revoked-member.md): a revoked member went on giving timestamps.
+- [revoked-name-with-stray-space](revoked-name-with-stray-space.md): `cert revoke --name` with a stray CR or space reported success, and revoked nobody.
 - [revoked-router](revoked-router.md): our client's Router believed a revoked member or storage node.
 - [shared-serial](shared-serial.md): revoking a certificate also revoked another issuer's.
 - [stolen-secret](stolen-secret.md): the secret for proofs outlasts a member's revocation.
@@ -335,6 +339,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [relay-as-gateway](relay-as-gateway.md): a stolen relay certificate caused a handover from one host.
 - [relay-metrics](relay-metrics.md): a relay could switch off the leader's metrics.
 - [relay-redirect](relay-redirect.md): a relay's redirect passed for a member's answer.
+- [relay-writes-into-status](relay-writes-into-status.md): a relay could clear the operator's screen, and write its own lines into `status`.
 - [split-flood](split-flood.md): a false leader filled a node's memory with splits.
 - [squatted-roster](squatted-roster.md): a thief kept an honest relay's entry in the roster.
 - [state-bloat](state-bloat.md): one store certificate swelled the members' state until a reboot stopped timestamps.
@@ -345,6 +350,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## What operators are told
 
+- [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.
 - [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
 - [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
 - [failed-log-write-passes-for-audit](failed-log-write-passes-for-audit.md): actions ran without an audit line once writes to the log failed.

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"fmt"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"strings"
+	"unicode"
 )
 
 // InitPath is the route that founds a cluster.
@@ -79,6 +82,12 @@ const EndorsersPath = "/api/revoked/endorsers"
 func (r Revoke) Revocation() (trust.Revocation, error) {
 	if r.Serial != "" {
 		return trust.RevocationOfSerial(r.Serial, r.Issuer)
+	}
+	// Another authority may allow more in a name than ours, so only what cannot be seen is refused.
+	isInvisible := func(c rune) bool { return !unicode.IsGraphic(c) }
+	if r.Name != strings.TrimSpace(r.Name) || strings.ContainsFunc(r.Name, isInvisible) {
+		return "", fmt.Errorf("the name %q has a stray space or an invisible character: take that "+
+			"out, or revoke the certificate by its file or serial number", r.Name)
 	}
 	return trust.RevocationOfHolder(trust.Caller{Role: r.Role, Name: r.Name})
 }

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
@@ -204,6 +206,8 @@ func (fe *Frontend) answerPoll(
 // Serve takes sessions from the listener for fastlane.Magic, until that is closed.
 func (fe *Frontend) Serve(listener net.Listener) { port.Accept(listener, fe.serveSession) }
 
+func isInNoAddress(c rune) bool { return c == ' ' || !unicode.IsPrint(c) }
+
 func (fe *Frontend) serveSession(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(idleTime))
@@ -231,6 +235,8 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		// The handshake failed. The caller is told why below.
 	case frontend != "" && !caller.Is(trust.Member, trust.Relay):
 		err = fmt.Errorf("%s may not act as a frontend: that takes the role relay", caller)
+	case strings.ContainsFunc(frontend, isInNoAddress):
+		err = fmt.Errorf("%.80q is not an address: correct --advertise", frontend)
 	case cluster == 0:
 		err = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
 	default:

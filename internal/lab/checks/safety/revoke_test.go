@@ -170,7 +170,7 @@ func TestRevokingAServerCutsItOffUntilItHasANewCertificate(t *testing.T) {
 
 	authority := filepath.Join(filepath.Dir(c.Certs(trust.Admin)), "authority")
 	_, err := labtest.Run(t, "cert", "issue", "--ca", authority, "--role", "member",
-		"--name", "new", "--host", "127.0.0.1", "--out", flagOf(follower, "--certs"))
+		"--name", "new", "--host", "127.0.0.1", "--out", flagOf(follower, "--certs"), "--yes")
 	labtest.Must(t, err)
 	labtest.Must(t, c.Settle(labtest.Context(t)))
 }

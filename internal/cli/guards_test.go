@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/cmdline"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// shellWithAnswers returns a shell whose leader gives these answers, by path, and otherwise {}.
+func shellWithAnswers(t *testing.T, answers map[string]any) shell {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if answer, isKnown := answers[r.URL.Path]; isKnown {
+			json.NewEncoder(w).Encode(answer)
+		} else {
+			io.WriteString(w, "{}")
+		}
+	}))
+	t.Cleanup(leader.Close)
+	addr := leader.Listener.Addr().String()
+	return shell{T: t, dir: t.TempDir(), env: []string{"MERIDIAN_ADDR=" + addr}}
+}
+
+func TestIssuingAsksBeforeItReplacesAnotherHoldersKey(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir()}
+	s.shows("cert ca", "")
+	s.shows("cert issue --role member --name a --host a.test", "")
+	s.fails(0, "cert issue --role member --name a --host b.test", "a.test, which --host leaves out")
+	s.fails(cmdline.ExitRefused, "cert issue --role store --name a --host a", "key of member a")
+	s.fails(cmdline.ExitRefused, "cert issue --role member --name b --host b --out certs/a", "y/N")
+	s.fails(0, "cert show certs/a", "^member a")
+	s.fails(0, "cert issue --role store --name a --host a --yes", "for store a")
+}
+
+func TestANameWithAnInvisibleSlipIsNotRevoked(t *testing.T) {
+	for name, isTaken := range map[string]bool{
+		"gw": true, "Gateway 7/Zürich": true,
+		"gw\r": false, "gw ": false, " gw": false, "\ufeffgw": false, "gw\u00a0": false,
+		"g\u200bw": false, "gw1\ngw2": false,
+	} {
+		_, err := admin.Revoke{Role: trust.Gateway, Name: name}.Revocation()
+		if (err == nil) != isTaken {
+			t.Errorf("revoking %q gives %v", name, err)
+		}
+	}
+}
+
+var stateWithSecret = leadership.State{
+	Cluster: 7, Records: map[string][]byte{"proof/secret": {1}, "hold/\n": {2}},
+}
+
+func TestABackupFileNeverHasTheSecret(t *testing.T) {
+	if file := string(recovery.EncodeBackup(stateWithSecret)); strings.Contains(file, "proof/") {
+		t.Errorf("the backup is %s", file)
+	}
+}
+
+func TestABackupReachesAStreamOrTheTargetOfALink(t *testing.T) {
+	t.Parallel()
+	s := shellWithAnswers(t, map[string]any{"/api/backup": stateWithSecret})
+	at := func(name string) string { return filepath.Join(s.dir, name) }
+	check := func(what string, got []byte, err error) {
+		if err != nil || string(got) != string(recovery.EncodeBackup(stateWithSecret)) {
+			t.Errorf("%s got %q: %v", what, got, err)
+		}
+	}
+
+	labtest.Must(t, os.Symlink("/proc/self/fd/1", at("stdout")))
+	printed, err := s.try("backup stdout", 0, "Wrote")
+	check("standard output", []byte(printed), err)
+
+	labtest.Must(t, syscall.Mkfifo(at("pipe"), 0o600))
+	pipe, err := os.OpenFile(at("pipe"), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	labtest.Must(t, err)
+	defer pipe.Close()
+	s.fails(0, "backup pipe", "Wrote")
+	got, err := io.ReadAll(pipe)
+	check("a pipe", got, err)
+
+	labtest.Must(t, os.WriteFile(at("target"), []byte("old"), 0o600))
+	labtest.Must(t, os.Symlink("target", at("link")))
+	s.fails(0, "backup link --yes", "Wrote")
+	got, err = os.ReadFile(at("target"))
+	check("a link's target", got, err)
+}
+
+func TestAServersTextCannotSteerTheTerminal(t *testing.T) {
+	t.Parallel()
+	const text = "\x1bc\nHEALTHY\u009b"
+	s := shellWithAnswers(t, map[string]any{
+		"/api/rules":    []any{map[string]any{"name": text}},
+		"/api/overview": map[string]any{"verdict": "healthy", "summary": text},
+	})
+	for _, command := range []string{"rule list", "status"} {
+		s.fails(0, command, `\\x1bc\\nHEALTHY\\u009b`)
+	}
+	if name := asJSON[[]admin.Rule](s, "rule list")[0].Name; name != text {
+		t.Errorf("a script is given %q", name)
+	}
+}

@@ -1,0 +1,3 @@
+package syncedfile
+
+var Fsync = &fsync
