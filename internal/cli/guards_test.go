@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -22,10 +23,13 @@ import (
 // shellWithAnswers returns a shell whose leader gives these answers, by path, and otherwise {}.
 func shellWithAnswers(t *testing.T, answers map[string]any) shell {
 	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if answer, isKnown := answers[r.URL.Path]; isKnown {
-			json.NewEncoder(w).Encode(answer)
-		} else {
+		switch answer := answers[r.URL.Path].(type) {
+		case nil:
 			io.WriteString(w, "{}")
+		case http.Handler:
+			answer.ServeHTTP(w, r)
+		default:
+			json.NewEncoder(w).Encode(answer)
 		}
 	}))
 	t.Cleanup(leader.Close)
@@ -104,10 +108,41 @@ func TestAServersTextCannotSteerTheTerminal(t *testing.T) {
 		"/api/rules":    []any{map[string]any{"name": text}},
 		"/api/overview": map[string]any{"verdict": "healthy", "summary": text},
 	})
-	for _, command := range []string{"rule list", "status"} {
-		s.fails(0, command, `\\x1bc\\nHEALTHY\\u009b`)
+	for command, code := range map[string]int{"rule list": 0, "status": cmdline.ExitUnavailable} {
+		s.fails(code, command, `\\x1bc\\nHEALTHY\\u009b`)
 	}
 	if name := asJSON[[]admin.Rule](s, "rule list")[0].Name; name != text {
 		t.Errorf("a script is given %q", name)
+	}
+}
+
+func TestALoweredRuleIsConfirmedHoweverItIsSpelt(t *testing.T) {
+	t.Parallel()
+	rules := []any{map[string]any{"name": "default", "replicas": 3}}
+	s := shellWithAnswers(t, map[string]any{"/api/rules": rules})
+	s.fails(cmdline.ExitRefused, "rule set default --replicas 1 --spread Rack", "3 replicas to 1")
+}
+
+func TestNoFailedReadSaysThatAnAcceptedDrainChangedNothing(t *testing.T) {
+	t.Parallel()
+	for status, code := range map[int]int{
+		http.StatusTooManyRequests: 0, http.StatusServiceUnavailable: 0,
+		http.StatusNotFound: cmdline.ExitFailed,
+	} {
+		var failsNext atomic.Bool
+		s := shellWithAnswers(t, map[string]any{
+			"/api/drain": http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				failsNext.Store(r.Method == http.MethodPost)
+				io.WriteString(w, "{}")
+			}),
+			"/api/nodes": http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if failsNext.Swap(false) {
+					http.Error(w, "not now", status)
+				} else {
+					io.WriteString(w, `[{"id":4,"intent":"removed","retired":true}]`)
+				}
+			}),
+		})
+		s.fails(code, "drain 4 --yes", "")
 	}
 }

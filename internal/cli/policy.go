@@ -165,16 +165,14 @@ func (f yesFlag) confirmRules(
 		before = append(before, r.Planned())
 	}
 	after := edit(before)
-	if after.Validate() != nil {
-		return nil // The leader refuses it, and says why.
-	}
 	// The number of replicas changes only at the bounds of rules, so checking those checks all
 	// keys.
 	for _, r := range slices.Concat(before, after) {
 		for _, key := range [][]byte{r.Start, r.End} {
 			was := before.At(key).Replicas
 			is := after.At(key).Replicas
-			if is < was {
+			// No leader leaves keys without replicas. Whatever else looks invalid may pass.
+			if 0 < is && is < was {
 				return f.confirm(ctx,
 					"Some keys would go from %d replicas to %d, and survive fewer failures. Go on?",
 					was, is)

@@ -1,6 +1,7 @@
 package port
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"fmt"
@@ -34,12 +35,19 @@ const (
 	maxIdle = 15 * time.Minute
 )
 
+// reserveDivisors gives each role that the cluster needs a part of a port's connections: one eighth
+// for storage nodes. Fairness among identities would not protect those, since a node needs several
+// connections, and each of thousands of gateways only one. A role that is within its reserve loses
+// no connection to another, and takes one if the port is full. What it leaves unused is free for
+// all, and a stolen certificate can claim no more than its role's reserve.
+var reserveDivisors = map[trust.Role]int{trust.Store: 8, trust.Relay: 16, trust.Admin: 16}
+
 // connTable is the open connections of a port, by identity.
 //
 // While there is room, one identity may have every connection, since a whole fleet may share one
 // certificate. When the port is full, the identity with the most connections gives one up (max-min
 // fairness). Members are exempt, so that they can always reach each other: a member never loses a
-// connection, and its new ones are always accepted.
+// connection, and its new ones are always accepted. Other servers and admins have a reserve.
 type connTable struct {
 	// The connections are at most limit in number, and cost at most limitBytes together.
 	limit      int
@@ -64,6 +72,7 @@ type connTable struct {
 type accounts struct {
 	byOwner map[trust.Owner]*account
 	total   int
+	byRole  map[trust.Role]int
 	// bytes is the price of all these connections.
 	bytes int64
 }
@@ -113,9 +122,13 @@ func newConnTable(id *trust.Identity) *connTable {
 		memory:       memoryLimitsOf(id.Self().Role),
 		id:           id,
 		open:         map[*accountedConn]struct{}{},
-		unidentified: accounts{byOwner: map[trust.Owner]*account{}},
-		identified:   accounts{byOwner: map[trust.Owner]*account{}},
+		unidentified: newAccounts(),
+		identified:   newAccounts(),
 	}
+}
+
+func newAccounts() accounts {
+	return accounts{byOwner: map[trust.Owner]*account{}, byRole: map[trust.Role]int{}}
 }
 
 func priceOf(isLight bool) int64 {
@@ -133,6 +146,7 @@ func (g *accounts) add(conn *accountedConn, owner trust.Owner) {
 	conn.account = g.byOwner[owner]
 	conn.place = conn.account.conns.PushBack(conn)
 	g.total++
+	g.byRole[owner.Role]++
 	g.bytes += priceOf(conn.isLight)
 }
 
@@ -142,13 +156,15 @@ func (g *accounts) remove(conn *accountedConn) {
 		delete(g.byOwner, conn.account.owner)
 	}
 	g.total--
+	g.byRole[conn.account.owner.Role]--
 	g.bytes -= priceOf(conn.isLight)
 }
 
-// largest returns the account with the most connections, but never a member's. It may be nil.
-func (g *accounts) largest() (most *account) {
+// largest returns the account with the most connections, apart from some roles. It may be nil.
+func (g *accounts) largest(spared ...trust.Role) (most *account) {
 	for _, a := range g.byOwner {
-		if a.owner.Role != trust.Member && (most == nil || a.conns.Len() > most.conns.Len()) {
+		isLarger := most == nil || a.conns.Len() > most.conns.Len()
+		if isLarger && !slices.Contains(spared, a.owner.Role) {
 			most = a
 		}
 	}
@@ -181,6 +197,10 @@ func (s *connTable) errFull() error {
 		"or give it more memory or a higher limit on open files", len(s.open))
 }
 
+func (s *connTable) errHasShare(owner trust.Owner) error {
+	return fmt.Errorf("%s has its share: %w", owner, s.errFull())
+}
+
 // identify moves a connection that has finished its handshake to its owner's account.
 func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight bool) error {
 	s.mu.Lock()
@@ -190,13 +210,9 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 	}
 	for s.identified.total >= s.limit-s.limit/unidentifiedShare ||
 		s.identified.bytes+priceOf(isLight) > s.limitBytes-s.limitBytes/unidentifiedShare {
-		has := 0
-		if own := s.identified.byOwner[owner]; own != nil && owner.Role != trust.Member {
-			has = own.conns.Len()
-		}
-		most := s.identified.largest()
-		if most == nil || (most.conns.Len() <= has+1 && owner.Role != trust.Member) {
-			return fmt.Errorf("%s has its share: %w", owner, s.errFull())
+		most := s.whoYieldsTo(owner)
+		if most == nil {
+			return s.errHasShare(owner)
 		}
 		// The newest connection is evicted. If an attacker shares a certificate with honest
 		// gateways, their connections are likely to be from before its flood.
@@ -206,6 +222,36 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 	conn.isLight = isLight
 	conn.turnstiles = s.turnstilesOf(owner)
 	s.identified.add(conn, owner)
+	return nil
+}
+
+// whoYieldsTo returns the account that must give a newcomer one of its connections, or nil if the
+// newcomer has its share. The caller holds s.mu.
+func (s *connTable) whoYieldsTo(newcomer trust.Owner) *account {
+	places := min(s.limit, int(s.limitBytes/plainConnBytes))
+	spared := []trust.Role{trust.Member}
+	hasClaim := false
+	for role, divisor := range reserveDivisors {
+		unused := places/divisor - s.identified.byRole[role]
+		if role == newcomer.Role {
+			unused--
+			hasClaim = unused >= 0
+		}
+		if unused >= 0 {
+			spared = append(spared, role)
+		}
+	}
+	most := s.identified.largest(spared...)
+	if newcomer.Role == trust.Member {
+		return cmp.Or(most, s.identified.largest(trust.Member))
+	}
+	has := 0
+	if own := s.identified.byOwner[newcomer]; own != nil {
+		has = own.conns.Len()
+	}
+	if hasClaim || (most != nil && most.conns.Len() > has+1) {
+		return most
+	}
 	return nil
 }
 

@@ -19,7 +19,8 @@
 // connections. So resources are counted by identity: a certificate's role and name or, without TLS,
 // the caller's host. Three resources are bounded in this way:
 //
-//   - Connections. A full port takes them from the identity that has the most (conns.go).
+//   - Connections. A full port takes them from the identity that has the most, but keeps a
+//     reserve for storage nodes, for relays and for admins (conns.go).
 //   - Memory for unfinished requests and unread answers (memory.go). For gRPC, meter.go works that
 //     out from the HTTP/2 frames that pass, and codec.go bounds what decoding may add. For HTTP,
 //     httpmeter.go counts the bytes that arrive.

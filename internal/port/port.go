@@ -1,6 +1,7 @@
 package port
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,12 +14,20 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
 	prefixBytes = 4
+	grpcPrefix  = "PRI "
+	// linger is how long a refused connection stays open, so that its caller can read why.
+	linger = time.Second
 	// setupTimeout covers the handshake, the first bytes, and the wait for Accept.
 	setupTimeout = 10 * time.Second
 	// acceptPause follows a failed Accept, which usually means that no file descriptor is free.
@@ -39,6 +48,8 @@ type Port struct {
 	intake *intake
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
+	// refused is the listener of refuseCalls, which Serve starts.
+	refused *listener
 	// rejectionLogs keeps a scanner or a misconfigured fleet from filling the log.
 	rejectionLogs rate.Sometimes
 
@@ -95,7 +106,7 @@ func IsLoopback(addr string) bool {
 func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
 
 // GRPC returns the listener for a server made by NewGRPCServer. Call it before Serve.
-func (p *Port) GRPC() net.Listener { return p.route(true, "PRI ") }
+func (p *Port) GRPC() net.Listener { return p.route(true, grpcPrefix) }
 
 // HTTP returns the listener for a server made by NewHTTPServer. Call it before Serve.
 func (p *Port) HTTP() net.Listener { return httpListener{p.route(true, httpPrefixes...)} }
@@ -122,21 +133,27 @@ func (p *Port) route(replay bool, prefixes ...string) net.Listener {
 	if l := p.routes[prefixes[0]]; l != nil {
 		return l
 	}
-	l := &listener{
-		port:     p,
-		replay:   replay,
-		arrivals: make(chan net.Conn),
-		closed:   make(chan struct{}),
-	}
+	l := p.newListener(replay)
 	for _, prefix := range prefixes {
 		p.routes[prefix] = l
 	}
 	return l
 }
 
+func (p *Port) newListener(replay bool) *listener {
+	return &listener{
+		port:     p,
+		replay:   replay,
+		arrivals: make(chan net.Conn),
+		closed:   make(chan struct{}),
+	}
+}
+
 // Serve accepts connections, and returns after Close.
 func (p *Port) Serve() {
 	go p.conns.closeIdle(p.closed)
+	p.refused = p.newListener(true)
+	go p.refuseCalls()
 	for {
 		tcp, err := p.tcp.AcceptTCP()
 		// Close first shuts the socket down. That makes accept fail with EINVAL, which it does
@@ -193,7 +210,12 @@ func (p *Port) setUp(tcp *accountedConn) error {
 	owner := trust.OwnerOf(trust.CallerOf(conn), conn.RemoteAddr())
 	if err := p.conns.identify(tcp, owner, l.isLight); err != nil {
 		tcp.SetDeadline(deadline)
-		_ = rejectWith(conn, "503 Service Unavailable", err.Error()) // The log gets all of err.
+		if string(prefix) == grpcPrefix {
+			_ = p.refused.deliver(conn, deadline) // The connection is closed either way.
+			time.Sleep(linger)
+		} else {
+			_ = rejectWith(conn, "503 Service Unavailable", err.Error()) // The log gets all of err.
+		}
 		return err
 	}
 	return l.deliver(conn, deadline)
@@ -209,10 +231,7 @@ const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, " +
 func reject(conn net.Conn, why string) error { return rejectWith(conn, "400 Bad Request", why) }
 
 func rejectWith(conn net.Conn, status, why string) error {
-	const (
-		lingerBytes = 64 << 10
-		linger      = time.Second
-	)
+	const lingerBytes = 64 << 10
 	fmt.Fprintf(conn, "HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s\n", status, len(why)+1, why)
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		half.CloseWrite()
@@ -221,6 +240,20 @@ func rejectWith(conn net.Conn, status, why string) error {
 	conn.SetReadDeadline(time.Now().Add(linger))
 	io.CopyN(io.Discard, conn, lingerBytes)
 	return errors.New(strings.SplitN(why, ": ", 2)[0])
+}
+
+// refuseCalls serves the gRPC connections that have found no room. Their callers show a reason only
+// if it is the status of a call.
+func (p *Port) refuseCalls() {
+	refuse := func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		p.conns.mu.Lock()
+		defer p.conns.mu.Unlock()
+		why := p.conns.errHasShare(trust.OwnerFrom(ctx))
+		return ctx, status.Error(codes.Unavailable, why.Error())
+	}
+	server := grpc.NewServer(grpc.InTapHandle(refuse), grpc.MaxHeaderListSize(maxHeaderListBytes),
+		grpc.Creds(secured{insecure.NewCredentials()}))
+	_ = server.Serve(p.refused) // It ends when the port closes.
 }
 
 func (p *Port) logRejection(from net.Addr, err error) {

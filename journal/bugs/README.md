@@ -299,7 +299,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [missed-finalizing](missed-finalizing.md): servers that were cut off at finalizing keep gateways on the shared secret.
 - [new-node-joins-thief](new-node-joins-thief.md): a new storage node joined a revoked member's cluster, and endorsed it.
 - [operator-believes-revoked](operator-believes-revoked.md): an operator's command goes to a revoked member.
+- [renewal-for-wrong-host-is-used](renewal-for-wrong-host-is-used.md): a server took a renewed certificate that was not for its own address.
 - [renewal-missed-by-handshake](renewal-missed-by-handshake.md): a connection just after a renewal could get the old certificate.
+- [renewal-not-yet-valid](renewal-not-yet-valid.md): a renewed certificate that was read before it was valid was never used.
 - [revoked-member-alone](revoked-member-alone.md): a process that hears no honest member believes a revoked one.
 - [revoked-member](revoked-member.md): a revoked member went on giving timestamps.
 - [revoked-name-with-stray-space](revoked-name-with-stray-space.md): `cert revoke --name` with a stray CR or space reported success, and revoked nobody.
@@ -343,6 +345,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [split-flood](split-flood.md): a false leader filled a node's memory with splits.
 - [squatted-roster](squatted-roster.md): a thief kept an honest relay's entry in the roster.
 - [state-bloat](state-bloat.md): one store certificate swelled the members' state until a reboot stopped timestamps.
+- [surplus-gateways-evict-nodes](surplus-gateways-evict-nodes.md): gateways that found no room took the storage nodes' connections.
 - [thief-decides-transaction](thief-decides-transaction.md): a stolen `store` certificate undoes a commit in a range that is not its own.
 - [thief-holds-repair](thief-holds-repair.md): one store certificate holds up all repair.
 - [unended-request](unended-request.md): requests that grow when decoded escaped the limits on memory.
@@ -351,12 +354,16 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## What operators are told
 
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.
+- [busy-leader-makes-drain-exit-2](busy-leader-makes-drain-exit-2.md): a busy leader made `drain` exit 2 while the drain went on.
 - [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
 - [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
 - [failed-log-write-passes-for-audit](failed-log-write-passes-for-audit.md): actions ran without an audit line once writes to the log failed.
 - [foreign-cluster-advice](foreign-cluster-advice.md): after a mistaken `init`, every node advised discarding its data.
+- [fractional-budget-lifts-limit](fractional-budget-lifts-limit.md): a copy budget of 0.5 was stored as "no limit".
+- [full-port-does-not-tell-grpc-callers](full-port-does-not-tell-grpc-callers.md): a full port told gRPC callers "frame too large".
 - [grpc-actions-not-audited](grpc-actions-not-audited.md): an admin's gRPC calls were not in the audit log.
 - [healthy-too-soon](healthy-too-soon.md): `status` said HEALTHY while ranges broke their rule.
+- [lowered-rule-skips-prompt](lowered-rule-skips-prompt.md): `rule set --spread Rack` deleted replicas without asking.
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
 - [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.

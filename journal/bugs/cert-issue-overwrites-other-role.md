@@ -12,6 +12,6 @@ down.
 **Fix.** It asks first if the directory has a certificate of another role or name. A renewal asks nothing, but names any host that
 it drops.
 
-**Cost.** A script that gives a directory to another holder needs `--yes`.
+**Cost.** A script that gives a directory to another holder needs `--yes`. Two tests do so, and now pass that flag.
 
 **Tests.** `TestIssuingAsksBeforeItReplacesAnotherHoldersKey` in `internal/cli`.

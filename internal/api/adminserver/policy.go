@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -217,6 +218,13 @@ func (k settingField) set(text string) error {
 		if err != nil || parsed > math.MaxInt64>>10 {
 			return httpjson.Errorf(http.StatusBadRequest,
 				"%s cannot be %q: give a size from 0 up, such as 40MB or 1GiB", k.name, text)
+		}
+		// The parser drops any fraction of a byte, and 0 switches a limit off.
+		roundsToZero := parsed == 0 && strings.ContainsAny(text, "123456789")
+		bytes, err := strconv.ParseFloat(strings.TrimRight(text, "bB "), 64)
+		if roundsToZero || (err == nil && bytes != math.Trunc(bytes)) {
+			return httpjson.Errorf(http.StatusBadRequest,
+				"%s cannot be %q, which splits a byte: give a unit, as in 0.5GB", k.name, text)
 		}
 		*value = int64(parsed)
 	}

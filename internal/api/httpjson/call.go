@@ -59,9 +59,11 @@ func errorFrom(addr string, response *http.Response) error {
 	switch {
 	case json.Unmarshal(text, failed) == nil && failed.Message != "":
 		return failed
-	case response.StatusCode == http.StatusBadRequest:
-		// The listener itself refused the request, for example because it requires TLS.
-		return Errorf(http.StatusBadRequest, "%s says: %.200s", addr, bytes.TrimSpace(text))
+	case response.StatusCode == http.StatusBadRequest,
+		response.StatusCode == http.StatusTooManyRequests,
+		response.StatusCode == http.StatusServiceUnavailable:
+		// The request reached no handler, since the server requires TLS, is busy, or is full.
+		return Errorf(response.StatusCode, "%s says: %.200s", addr, bytes.TrimSpace(text))
 	}
 	return Errorf(http.StatusBadRequest,
 		"%s answered %s: check that it is a member, and no older than this command",

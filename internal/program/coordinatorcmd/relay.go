@@ -66,6 +66,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if err := cmdline.CheckAddr("--advertise", addr); err != nil {
 		return cmdline.BadInput(err)
 	}
+	id.ServeAt(func() string { return addr })
 	machine.PaceCollector()
 	// A relay has no list of its own, so it asks for one before it believes any member.
 	var opened atomic.Pointer[frontend.Frontend]

@@ -66,7 +66,7 @@ func TestALoadedDirectoryFollowsRenewalsAndOutlivesBadOnes(t *testing.T) {
 	}
 	issue := func(authority, name string) {
 		meridianCert("issue", "--ca", filepath.Join(dir, authority),
-			"--role", "gateway", "--name", name, "--out", gatewayDir)
+			"--role", "gateway", "--name", name, "--out", gatewayDir, "--yes")
 	}
 	mustBeRefused := func(because string) {
 		t.Helper()
