@@ -38,3 +38,17 @@ func TestAnIntakeThatIgnoresTheLeaderIsCaught(t *testing.T) {
 		File: "internal/port/intake.go", Old: "if hasLeader {", New: "if true {",
 	})
 }
+
+func TestAServerWithoutOneOfItsGuardsIsCaught(t *testing.T) {
+	caught := func(run, says, file, old, edited string) {
+		mutant.Caught(t, "./internal/port", run, says,
+			mutant.Edit{File: "internal/port/" + file, Old: old, New: edited})
+	}
+	caught("TestAnOrdinaryRequestIsCharged", "were charged", "meter.go",
+		"protolimit.Overhead(", "protolimit.Excess(")
+	caught("TestAnAdminsGRPCCall", "the log had only", "servers.go", ", auditActions)", ")")
+	caught("TestNoServerActs", "status 200", "servers.go",
+		"checkingOrigins(handler, refuseAllPages)", "handler")
+	caught("TestGatewaysCannotTake", "the connections are", "conns.go",
+		"spared = append(spared, role)", "")
+}

@@ -30,3 +30,12 @@ func TestMutantsOfTheGateAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestAQueueThatKeepsItsCallersContextsIsCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/workgate", "TestTheQueueKeepsNothing", "still reachable",
+		mutant.Edit{
+			File: "internal/workgate/gate.go",
+			Old:  "g.Submit(work, caller)",
+			New:  "g.Submit(work, struct{ Job; context.Context }{caller, ctx})",
+		})
+}
