@@ -77,11 +77,11 @@ func TestNoRouteComesOverTheSessionOfARevokedMember(t *testing.T) {
 		}
 		shielded := &shieldedLookups{sessions: lookups}
 		relay := link.Session().Calls // The member stands in for its own relay.
-		if _, err := shielded.ask(t.Context(), relay, nil); err != nil {
+		if err := shielded.ask(t.Context(), relay, nil).err; err != nil {
 			t.Fatal(err)
 		}
 		tally.Confirm([]string{"serial/1"})
-		if _, err := shielded.ask(t.Context(), relay, nil); err == nil {
+		if err := shielded.ask(t.Context(), relay, nil).err; err == nil {
 			t.Error("a revoked member's answer through a relay is taken")
 		}
 		if _, err := frames.LookUp(t.Context(), nil); err == nil {

@@ -58,9 +58,9 @@ type shieldedLookups struct {
 	// served is the relay that has answered last, if it was prompt. Otherwise it is nil, and
 	// lookups follow the timestamps, which leave a slow relay.
 	served atomic.Pointer[fastlane.Calls]
-	// needsMembers says that a member has served the last frame. One with many keys then needs no
-	// turn, since one frame a turn would starve a busy gateway.
-	needsMembers atomic.Bool
+	// needed is the member that has served the last frame, if one has. The relays then get no head
+	// start, and a frame with many keys needs no turn, since one a turn would starve a gateway.
+	needed atomic.Pointer[fastlane.Calls]
 }
 
 // Backlog is not needed, since these lookups are never hedged.
@@ -71,8 +71,8 @@ type frameResult struct {
 	routes []byte
 	err    error
 	took   time.Duration
-	// relay is nil for the copy that went to a member.
-	relay *fastlane.Calls
+	// The copy went either through relay, or to member.
+	relay, member *fastlane.Calls
 }
 
 // LookUp gives up on no copy while it sends the next, since all of them may only be slow.
@@ -82,9 +82,10 @@ func (s *shieldedLookups) LookUp(ctx context.Context, keys []byte) ([]byte, erro
 	results := make(chan frameResult)
 	send := func(relay *fastlane.Calls) {
 		began := time.Now()
-		routes, err := s.ask(ctx, relay, keys)
+		result := s.ask(ctx, relay, keys)
+		result.took = time.Since(began)
 		select {
-		case results <- frameResult{routes, err, time.Since(began), relay}:
+		case results <- result:
 		case <-ctx.Done():
 		}
 	}
@@ -121,12 +122,13 @@ func (s *shieldedLookups) untilTurn(keys []byte) time.Duration {
 	c := s.sessions.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.needsMembers.Load() && isHalfFull(keys) {
+	needsMembers := s.needed.Load() != nil
+	if needsMembers && isHalfFull(keys) {
 		return 0
 	}
 	gap := min(c.gateway.Fleet().TurnGap(), lookupTimeout/2)
 	wait := untilTurn(maphash.String(c.turnSeed, "lookups"), gap)
-	if c.gateway.HasFallenBack() {
+	if needsMembers || c.gateway.HasFallenBack() {
 		return wait
 	}
 	return wait + 2*relayTimeout // Two relays get their time, since one may have frozen.
@@ -145,15 +147,15 @@ func (s *shieldedLookups) relayAfter(tried []*fastlane.Calls) *fastlane.Calls {
 }
 
 func (s *shieldedLookups) learn(result frameResult) {
-	if result.relay == nil {
-		s.needsMembers.Store(result.err == nil)
-	} else if result.err == nil {
-		s.needsMembers.Store(false)
-		if result.took > framePatience {
-			s.served.CompareAndSwap(result.relay, nil)
-		} else {
-			s.served.Store(result.relay)
-		}
+	if result.err != nil {
+		s.needed.CompareAndSwap(result.member, nil)
+		return
+	}
+	s.needed.Store(result.member)
+	if result.took > framePatience {
+		s.served.CompareAndSwap(result.relay, nil)
+	} else if result.relay != nil {
+		s.served.Store(result.relay)
 	}
 }
 
@@ -165,29 +167,32 @@ func isHalfFull(frame []byte) bool {
 	return 2*keys > maxSharedKeys || 2*len(frame) > maxSharedBytes
 }
 
-// ask sends a frame through a relay. If that is nil, it draws a member, since any passes the frame
-// on to the leader.
-func (s *shieldedLookups) ask(
-	ctx context.Context, relay *fastlane.Calls, keys []byte,
-) ([]byte, error) {
+// ask sends a frame through a relay. If that is nil, any member will do, since each passes the
+// frame on to the leader. It keeps to one that has answered, because a session may be dead.
+func (s *shieldedLookups) ask(ctx context.Context, relay *fastlane.Calls, keys []byte) frameResult {
 	c := s.sessions.client
 	for relay == nil && c.isInOutage() {
 		if !sleep(ctx, max(c.fleet().TurnGap(), minRelayPause)) {
-			return nil, ctx.Err()
+			return frameResult{err: ctx.Err()}
 		}
 	}
 	_, members := c.lookupWays()
 	if len(members) == 0 {
-		return nil, errNoSession
+		return frameResult{err: errNoSession, relay: relay}
 	}
 	if relay == nil {
-		return guardedLookups{members[rand.N(len(members))], s.sessions}.LookUp(ctx, keys)
+		member := s.needed.Load()
+		if !slices.Contains(members, member) {
+			member = members[rand.N(len(members))]
+		}
+		routes, err := guardedLookups{member, s.sessions}.LookUp(ctx, keys)
+		return frameResult{routes: routes, err: err, member: member}
 	}
 	routes, leader, err := relay.LookUpAtLeader(ctx, members, keys)
 	if err != nil {
-		return nil, err
+		return frameResult{err: err, relay: relay}
 	}
-	return routes, s.sessions.checkBelieved(leader)
+	return frameResult{routes: routes, err: s.sessions.checkBelieved(leader), relay: relay}
 }
 
 // barsDetours keeps a large fleet from searching for detours in an outage, or just after one. Each

@@ -262,6 +262,20 @@ func TestALargeFleetLeavesASlowRelayWithItsLookupsToo(t *testing.T) {
 	})
 }
 
+// Only the leader can vouch for a relayed route, so every relay fails a gateway cut from it.
+func TestALargeFleetsLookupsWaitOnlyForTheirTurnOnceTheRelaysHaveFailed(t *testing.T) {
+	inLargeCluster(t, func(t *testing.T, l *largeCluster, c *Client) {
+		l.atRelays.Store(fastlane.LookupFailed)
+		r := c.NewRouter()
+		lookUpFor(t, r, 50*time.Millisecond)
+		turn := c.fleet().TurnGap()
+		time.Sleep(turn / 4) // The first lookup went half a turn after its own.
+		if wait := lookUpFor(t, r, 50*time.Millisecond); wait > turn/4 {
+			t.Errorf("a lookup waited for %v, and so beyond its next turn", wait)
+		}
+	})
+}
+
 func TestALargeFleetTakesTheFeedFromAMemberOnlyAfterTheRelaysHaveLongFailed(t *testing.T) {
 	inLargeCluster(t, func(t *testing.T, _ *largeCluster, c *Client) {
 		sources := &feedSources{offered: c.feedSources}

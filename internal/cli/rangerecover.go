@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -72,11 +73,16 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.DryRun || plan.Done {
-		return present(c.operatorFlags, plan, printRecoveryPlan)
+		return present(c.operatorFlags, plan, func(plan admin.RangeRecovery) {
+			printRecoveryPlan(os.Stdout, plan)
+		})
 	}
-	if !c.JSON {
-		printRecoveryPlan(plan)
+	// The plan is shown in any case. If the command is killed, it is the only list of the losses.
+	planOutput := os.Stdout
+	if c.JSON {
+		planOutput = os.Stderr
 	}
+	printRecoveryPlan(planOutput, plan)
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) && !c.AcceptTotalLoss {
 		return cmdline.Refused(errors.New("nothing was changed, since some keys may have no " +
 			"current replica: bring back one of their nodes, or add --accept-total-loss"))
@@ -96,14 +102,16 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 	request.AcceptTotalLoss = slices.ContainsFunc(plan.Spans, isTotalLoss)
 	request.Consent = plan.Consent
 	result, err := c.rebuild(ctx, request, plan)
+	// An unfinished run lists its keys too, since the next will not find those that it has rebuilt.
+	printErr := present(c.operatorFlags, result, func(result admin.RangeRecovery) {
+		printRecovered(result, plan)
+	})
 	if err != nil {
 		// Do not wrap the cause with %w. Its exit code could mean "nothing was changed", which may
 		// no longer be true.
 		return fmt.Errorf("the recovery is not finished, so run the command again: %v", err)
 	}
-	return present(c.operatorFlags, result, func(result admin.RangeRecovery) {
-		printRecovered(result, plan)
-	})
+	return printErr
 }
 
 // rebuild repeats the request until the leader says that it is done. It returns every span that any
@@ -112,7 +120,7 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 func (c rangeRecoverCmd) rebuild(
 	ctx context.Context, request rebuild.Request, plan admin.RangeRecovery,
 ) (admin.RangeRecovery, error) {
-	result := admin.RangeRecovery{Lost: plan.Lost, Spans: plan.Spans, Rebuilt: true, Done: true}
+	result := admin.RangeRecovery{Lost: plan.Lost, Spans: plan.Spans}
 	result.Locked = plan.Locked
 	result.Unsearched = plan.Unsearched
 	listed := map[string]bool{}
@@ -139,11 +147,13 @@ func (c rangeRecoverCmd) rebuild(
 		}
 		result.Locked = appendNew(result.Locked, answer.Locked)
 		result.Unsearched = appendNew(result.Unsearched, answer.Unsearched)
+		result.Rebuilt = result.Rebuilt || answer.Rebuilt || answer.Done
+		result.Done = answer.Done
 		switch {
-		case ctx.Err() != nil:
-			return result, errors.New("it was interrupted")
 		case answer.Done:
 			return result, nil
+		case ctx.Err() != nil:
+			return result, errors.New("it was interrupted")
 		case err != nil && httpjson.StatusOf(err) == http.StatusBadRequest:
 			return result, err
 		case answer.Wait > 0 || (answer.Rebuilt && len(answer.Spans) > 0):
@@ -225,33 +235,34 @@ func lostNodes(plan admin.RangeRecovery) string {
 	return words.List("node", plan.Lost)
 }
 
-func printRecoveryPlan(plan admin.RangeRecovery) {
+func printRecoveryPlan(w io.Writer, plan admin.RangeRecovery) {
 	switch {
 	case plan.Done:
-		fmt.Println("No range needs it: every key has a majority of replicas that are not lost.")
+		fmt.Fprintln(w,
+			"No range needs it: every key has a majority of replicas that are not lost.")
 		return
 	case len(plan.Spans) == 0:
-		fmt.Println("No keys need rebuilding, but some have yet to elect a leader and report, " +
-			"or an interrupted run has yet to clean up.")
+		fmt.Fprintln(w, "No keys need rebuilding, but some have yet to elect a leader and "+
+			"report, or an interrupted run has yet to clean up.")
 		return
 	}
-	fmt.Printf("Without %s, these keys have no majority:\n\n", lostNodes(plan))
-	printDeadSpans(plan.Spans)
-	printDependents(plan.Locked, plan.Unsearched)
-	fmt.Println("\nA transaction that wrote to these keys may be left half done.")
-	fmt.Println("A lost node that is only cut off or suspended is given up too, with the writes " +
-		"that it alone has.")
+	fmt.Fprintf(w, "Without %s, these keys have no majority:\n\n", lostNodes(plan))
+	printDeadSpans(w, plan.Spans)
+	printDependents(w, plan.Locked, plan.Unsearched)
+	fmt.Fprintln(w, "\nA transaction that wrote to these keys may be left half done.")
+	fmt.Fprintln(w, "A lost node that is only cut off or suspended is given up too, with the "+
+		"writes that it alone has.")
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) {
-		fmt.Println("Keys that may have no current replica need --accept-total-loss.")
+		fmt.Fprintln(w, "Keys that may have no current replica need --accept-total-loss.")
 	}
 	if len(plan.MustBeOff) > 0 {
-		fmt.Printf("You must switch off %s first, and say so with --switched-off.\n",
+		fmt.Fprintf(w, "You must switch off %s first, and say so with --switched-off.\n",
 			words.List("node", plan.MustBeOff))
 	}
 }
 
-func printDeadSpans(spans []admin.DeadSpan) {
-	t := newTable("KEYS", "REBUILT FROM", "WHAT IS LOST")
+func printDeadSpans(w io.Writer, spans []admin.DeadSpan) {
+	t := newTableOn(w, "KEYS", "REBUILT FROM", "WHAT IS LOST")
 	defer t.Flush()
 	for _, span := range spans {
 		source := fmt.Sprintf("range %d on node %d", span.Range, span.Node)
@@ -272,28 +283,32 @@ func printDeadSpans(spans []admin.DeadSpan) {
 	}
 }
 
-func printDependents(locked []keytext.Key, unsearched []admin.Unsearched) {
+func printDependents(w io.Writer, locked []keytext.Key, unsearched []admin.Unsearched) {
 	if len(locked) > 0 {
-		fmt.Println("\nThese other keys may lose a write too, since they have a lock whose " +
+		fmt.Fprintln(w, "\nThese other keys may lose a write too, since they have a lock whose "+
 			"primary key is in those spans:")
 	}
 	for _, key := range locked {
-		fmt.Printf("    \"%s\"\n", key)
+		fmt.Fprintf(w, "    \"%s\"\n", key)
 	}
 	for _, u := range unsearched {
-		fmt.Printf("\nNode %d did not finish its search for locks, so any of its keys in %s may "+
-			"lose a write too.\n", u.Node, keytext.Span(u.From, nil))
+		fmt.Fprintf(w, "\nNode %d did not finish its search for locks, so any of its keys in %s "+
+			"may lose a write too.\n", u.Node, keytext.Span(u.From, nil))
 	}
 }
 
-// printRecovered reports success. The result's lists begin with those of the plan, which were shown
+// printRecovered reports a run. The result's lists begin with those of the plan, which were shown
 // before the command began, so it lists only the rest.
 func printRecovered(result, plan admin.RangeRecovery) {
 	if unplanned := result.Spans[len(plan.Spans):]; len(unplanned) > 0 {
 		fmt.Println("These keys turned out to need it too:")
-		printDeadSpans(unplanned)
+		printDeadSpans(os.Stdout, unplanned)
 	}
-	printDependents(result.Locked[len(plan.Locked):], result.Unsearched[len(plan.Unsearched):])
+	printDependents(os.Stdout,
+		result.Locked[len(plan.Locked):], result.Unsearched[len(plan.Unsearched):])
+	if !result.Done {
+		return
+	}
 	fmt.Printf("Rebuilt %s, and every key has a route.\n", words.Count(len(result.Spans), "span"))
 	fmt.Println(
 		"Each new range has only one replica: " +

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -16,8 +17,10 @@ import (
 // table prints columns for people. Nothing shows until Flush.
 type table struct{ *tabwriter.Writer }
 
-func newTable(headings ...any) table {
-	t := table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)}
+func newTable(headings ...any) table { return newTableOn(os.Stdout, headings...) }
+
+func newTableOn(w io.Writer, headings ...any) table {
+	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
 	if len(headings) > 0 {
 		t.row(headings...)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/ledgerline/meridian/client/txn"
 )
@@ -88,9 +89,9 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 	if err != nil {
 		return nil, err
 	}
-	return c.changeRecord(ctx, func(_ *txn.Txn, r *record) (*record, error) {
-		if how.isBoundBy(r) {
-			return r, how.continues(r) // Another run has begun meanwhile.
+	return c.changeRecord(ctx, func(_ *txn.Txn, now *record) (*record, error) {
+		if !reflect.DeepEqual(now, r) {
+			return now, how.continues(now) // Another run has begun meanwhile.
 		}
 		return fresh, nil
 	})

@@ -212,6 +212,25 @@ func TestAConversionOverwritesNothing(t *testing.T) {
 	s.expectCopies(0)
 }
 
+func TestStartingOverErasesNoProgressThatAnotherRunHasMadeMeanwhile(t *testing.T) {
+	s := start(t, 1, 3, 20_000)
+	afresh := rawkeys.Conversion{Prefix: []byte(prefix), StartOver: true}
+	overtake := sync.OnceFunc(func() {
+		_, err := s.open().Convert(s.ctx, afresh, quietly)
+		labtest.Must(t, err)
+	})
+	report, err := s.open().Convert(s.ctx, afresh, func(_ string, keys int64) {
+		if keys == int64(len(s.keys)) {
+			overtake() // The search for obstacles has just ended.
+		}
+	})
+	labtest.Must(t, err)
+	if report.Earlier != int64(len(s.keys)) {
+		t.Errorf("it went on after %d keys, and not after the other run's", report.Earlier)
+	}
+	s.expectCopies(0)
+}
+
 // A copy can be lost with its range, or be deleted by mistake. Its raw key is then the only one.
 func TestADropKeepsTheRawKeysWhoseCopiesAreGone(t *testing.T) {
 	s := start(t, 1, 3, 20_000)

@@ -101,6 +101,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [client-go-status-after-rebuild](client-go-status-after-rebuild.md): `client-go` was told that a lost commit was rolled back.
 - [consent-beyond-plan](consent-beyond-plan.md): `--accept-total-loss` covered keys that the confirmed plan had not listed so.
 - [fast-clock](fast-clock.md): one fast clock ends the wait of `range recover` early.
+- [json-rebuild-lists-nothing](json-rebuild-lists-nothing.md): an interrupted `range recover --json` never listed the keys that lost writes.
 - [outdated-confirmation](outdated-confirmation.md): a node that had just been shut out could answer a waiting request.
 - [plan-outlasts-restore](plan-outlasts-restore.md): `range recover` went on after a restore, and emptied keys that its plan had kept.
 - [rebuild-lost-lock](rebuild-lost-lock.md): half of a transfer commits after `range recover` has ended.
@@ -209,6 +210,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [raw-bound-scans](raw-bound-scans.md): `GC` and transactional scans fail across a long raw bound.
 - [raw-bounds](raw-bounds.md): rules and splits at raw keys were put elsewhere.
 - [raw-swap](raw-swap.md): a raw write that was sent again took effect twice.
+- [start-over-twice-loses-progress](start-over-twice-loses-progress.md): two runs of `raw convert --start-over` erased each other's progress.
 
 ## Repair and placement
 
@@ -237,6 +239,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Our clients, and routes
 
+- [cut-from-leader-slows-lookups](cut-from-leader-slows-lookups.md): in a large fleet, a gateway that was cut from the leader waited over a second for every route.
 - [detour-misses-new-relay](detour-misses-new-relay.md): a `Router` that had lost the members never heard of a new relay.
 - [busiest-gateways-lookups](busiest-gateways-lookups.md): a busy gateway's lookups waited for minutes.
 - [detour-stranded-member](detour-stranded-member.md): one member that was cut off starved a Router behind a relay.
