@@ -102,9 +102,14 @@ func (c rawConvertCmd) Run(ctx context.Context) error {
 	}
 	forPeople := func(r rawkeys.Report) {
 		fmt.Printf("%d raw keys have been copied to transactional keys with the prefix %q. "+
-			"This run read %d of them, and all %d bytes were checked.\n"+
+			"This run read %d of them, and all %d raw bytes are unchanged.\n"+
 			"`meridian raw drop` frees the space of the raw keys.\n",
 			r.Keys-r.Left, prefix, r.Keys-r.Earlier, r.Bytes)
+		if r.Uncopied > 0 {
+			fmt.Printf("%d of the copies have since been deleted or lost. To make them again, "+
+				"run `meridian raw drop`, which spares their raw keys, and then this command.\n",
+				r.Uncopied)
+		}
 	}
 	return c.run(ctx, forPeople,
 		func(cluster *rawkeys.Cluster, tell rawkeys.Progress) (rawkeys.Report, error) {

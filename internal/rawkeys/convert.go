@@ -31,7 +31,7 @@ type Report struct {
 	Earlier int64 `json:"earlier"`
 	// Left of those keys are too large for a transaction, and so were neither copied nor dropped.
 	Left int64 `json:"left"`
-	// Uncopied of those keys were not dropped, because their copies no longer exist.
+	// Uncopied of those keys no longer have their copies, and so are not dropped.
 	Uncopied int64 `json:"uncopied"`
 }
 
@@ -57,8 +57,27 @@ func (c *Cluster) Convert(ctx context.Context, how Conversion, tell Progress) (R
 	if err := c.checkUnchanged(ctx, r, tell); err != nil {
 		return Report{}, err
 	}
-	err = c.advance(ctx, r, checked)
-	return Report{Keys: r.Read.Keys, Bytes: r.Read.Bytes, Earlier: earlier, Left: r.Left}, err
+	report := Report{Keys: r.Read.Keys, Bytes: r.Read.Bytes, Earlier: earlier, Left: r.Left}
+	if earlier > 0 {
+		report.Uncopied, err = c.countLostCopies(ctx, r, tell)
+		if err != nil {
+			return Report{}, err
+		}
+	}
+	return report, c.advance(ctx, r, checked)
+}
+
+// countLostCopies counts the copies that have gone since they were made. They are not made again,
+// since an application may have deleted them.
+func (c *Cluster) countLostCopies(ctx context.Context, r *record, tell Progress) (int64, error) {
+	var seen Report
+	err := c.eachPage(ctx, func(page []pair) error {
+		seen.Keys += int64(len(page))
+		tell("looking for the copies", seen.Keys)
+		_, err := c.keysWithCopies(ctx, r, page, &seen)
+		return err
+	})
+	return seen.Uncopied, err
 }
 
 // begin returns the record of the conversion to go on with. Before it makes a new one, it reads all

@@ -240,6 +240,9 @@ func TestADropKeepsTheRawKeysWhoseCopiesAreGone(t *testing.T) {
 	labtest.Must(t, err)
 	lost, err := s.db.DeleteSpan(s.ctx, s.copyOf(2), s.copyOf(len(s.keys)-2))
 	labtest.Must(t, err)
+	if again, err := c.Convert(s.ctx, withPrefix, quietly); again.Uncopied != int64(lost) {
+		t.Errorf("%d copies were gone, and a repeated conversion reports %+v, %v", lost, again, err)
+	}
 	dropped, err := c.Drop(s.ctx, quietly)
 	labtest.Must(t, err)
 	_, err = c.Convert(s.ctx, withPrefix, quietly)
