@@ -46,10 +46,11 @@
 // point, so its record is not at risk before the next search. A transaction that is undecided below
 // the safe point is rolled back at its primary key, which is safe at any time.
 //
-// Only `meridian range recover` takes committed entries back. If the replica that it keeps has
-// missed the commit of a lock, that write is among those that the command may lose. It is still
-// saved while the primary's record lasts. To make that likely, step 3 also resolves every expired
-// lock that it passes, nearly a lifetime before the record can go.
+// Only `meridian range recover` takes committed entries back. The replica that it keeps may have
+// missed the commit of a lock, which then needs its primary's record after all. So each node also
+// reports the oldest lock on its whole disk, whenever none of its replicas is behind. For every
+// transaction from the lowest such report on, step 4 drops the value but keeps the outcome
+// (store/mvcc/keptcommits.go). A dead node's last report counts until it is given up or removed.
 //
 // spec/gc.pml models steps 3 and 4. journal/garbage-collection.md has the alternatives.
 package gc

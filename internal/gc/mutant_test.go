@@ -63,6 +63,13 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 			"never removed"},
 		"a merge inherits progress": {collector, versions,
 			" && endsBy(r.End, known[j].End)", "", "counts as collected"},
+		"no outcome is kept": {collector, "internal/store/mvcc/garbage.go",
+			"a.keepCommit(position, stored, req.KeepFrom)", "", "the commit is at"},
+		"a laggard needs no outcome": {collector, "internal/store/collector/ownlocks.go",
+			" || c.CheckCurrent(ctx) != nil", "", "that is behind"},
+		"a silent node needs no outcome": {
+			tests{"./internal/placement", "TestOutcomesAreKept"}, "internal/placement/clearance.go",
+			"!node.KeepsNoLists", "node.NeedsOutcomesFrom.Load() != 0", "are kept from"},
 		"every block is read": {blocks, "internal/store/mvcc/garbage.go",
 			"blocksWrittenIn(s.Since,", "blocksWrittenIn(0,", "reads too much"},
 	} {

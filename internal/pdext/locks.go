@@ -14,6 +14,8 @@ const (
 	oldLockKeyField
 	clearanceField
 	resolvesField
+	needsFromField
+	keepFromField
 )
 
 const (
@@ -30,6 +32,9 @@ type LockReport struct {
 	Clear []Searched
 	// Oldest is the oldest such lock in the ranges that the node leads, or is zero.
 	Oldest OldLock
+	// NeedsFrom says that no replica on the node, leading or not, has the lock of a transaction
+	// that began earlier. It is 0 if that is not known.
+	NeedsFrom uint64
 }
 
 // Searched names a span of keys: that of a range, at one version of its epoch.
@@ -45,6 +50,8 @@ type OldLock struct {
 type Clearance struct {
 	// Cleared is the safe point at which the nodes may collect, or 0.
 	Cleared uint64
+	// KeepFrom is the start timestamp from which they must keep transactions' outcomes, or 0.
+	KeepFrom uint64
 	// Searching is the safe point below which they must now search for locks, or 0.
 	Searching uint64
 	// Unmatched are the ranges of the report that did not count, and must be reported again.
@@ -61,6 +68,7 @@ func SetLockReport(request *pdpb.GetGCSafePointRequest, r LockReport) {
 		values = append(values, searched.Range, searched.Version)
 	}
 	extras := field(lockReportField, values...)
+	extras = append(extras, field(needsFromField, r.NeedsFrom)...)
 	extras = protowire.AppendTag(extras, oldLockKeyField, protowire.BytesType)
 	request.XXX_unrecognized = protowire.AppendBytes(extras, shortened(r.Oldest.Key))
 }
@@ -78,6 +86,7 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 		SafePoint: values[1],
 		Oldest:    OldLock{Range: values[2], StartTS: values[3], Key: shortened(key)},
 	}
+	r.NeedsFrom = single(request.XXX_unrecognized, needsFromField)
 	for pairs := values[fixed:]; len(pairs) >= 2; pairs = pairs[2:] {
 		r.Clear = append(r.Clear, Searched{Range: pairs[0], Version: pairs[1]})
 	}
@@ -88,6 +97,7 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 func SetClearance(answer *pdpb.GetGCSafePointResponse, c Clearance) {
 	values := append([]uint64{c.Cleared, c.Searching}, c.Unmatched...)
 	answer.XXX_unrecognized = field(clearanceField, values...)
+	answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(keepFromField, c.KeepFrom)...)
 	if c.Resolves {
 		answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(resolvesField, 1)...)
 	}
@@ -103,12 +113,18 @@ func ClearanceOf(answer *pdpb.GetGCSafePointResponse) Clearance {
 	return Clearance{
 		Cleared: values[0], Searching: values[1], Unmatched: values[fixed:],
 		Resolves: len(list(answer.XXX_unrecognized, resolvesField, 1)) > 0,
+		KeepFrom: single(answer.XXX_unrecognized, keepFromField),
 	}
 }
 
 // shortened copies the part of a key that is reported.
 func shortened(key []byte) []byte {
 	return append([]byte(nil), key[:min(len(key), maxLockKeyBytes)]...)
+}
+
+// single decodes a field of one uvarint, and gives 0 if it is absent.
+func single(unknown []byte, number protowire.Number) uint64 {
+	return append(list(unknown, number, 1), 0)[0]
 }
 
 // list decodes up to limit of a field's uvarints.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,7 +89,27 @@ func (l *Leader) ReportLocks(
 	answer := l.clearance.note(report, spans, points.Collected, l.now())
 	answer.Unmatched = unmatched
 	answer.Resolves = l.clearance.resolves.Load()
-	return answer, l.Confirm(ctx)
+	answer.KeepFrom, err = l.oldestNeededOutcome(report)
+	return answer, l.Confirmed(ctx, err)
+}
+
+// oldestNeededOutcome notes a report, and returns the start of the oldest transaction of which any
+// node that may return can have a lock. A node that has not told this leader can have any.
+func (l *Leader) oldestNeededOutcome(report pdext.LockReport) (uint64, error) {
+	oldest := uint64(math.MaxUint64)
+	err := l.besideLookups(func(*rangemap.Map) error {
+		for id, node := range l.nodes {
+			if uint64(id) == report.Node && report.NeedsFrom != 0 {
+				node.NeedsOutcomesFrom.Store(report.NeedsFrom)
+			}
+			// A node that keeps no lists is not one of ours, and would never tell.
+			if !node.Record.GoneForGood() && !node.KeepsNoLists {
+				oldest = min(oldest, max(node.NeedsOutcomesFrom.Load(), 1))
+			}
+		}
+		return nil
+	})
+	return oldest, err
 }
 
 // searchedSpans looks up the bounds of a report's ranges. A node is believed only about ranges of

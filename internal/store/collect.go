@@ -20,13 +20,15 @@ import (
 
 func (p *process) collect(ctx context.Context, ranges *ranges) {
 	collector.Run(ctx, collector.Config{
-		Node:     p.id,
-		Now:      p.Machine.Now,
-		Ranges:   ranges,
-		Issued:   p.coordinator.Issued,
-		Replicas: p.listForCollector,
-		Read:     p.readUnmetered,
-		Report:   p.reportLocks,
+		Node:         p.id,
+		Now:          p.Machine.Now,
+		Ranges:       ranges,
+		Issued:       p.coordinator.Issued,
+		Replicas:     p.listForCollector,
+		Read:         p.readUnmetered,
+		Disk:         p.volume.DB,
+		CheckCurrent: p.checkReady,
+		Report:       p.reportLocks,
 	})
 }
 

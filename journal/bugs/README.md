@@ -107,6 +107,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [rebuild-lost-lock](rebuild-lost-lock.md): half of a transfer commits after `range recover` has ended.
 - [rebuild-old-route](rebuild-old-route.md): `range recover` rebuilt from an abandoned replica, and deleted the current one.
 - [rebuild-revives-transaction](rebuild-revives-transaction.md): a transaction that was rolled back commits after `range recover`, without its other keys.
+- [rebuild-rolls-back-committed-lock](rebuild-rolls-back-committed-lock.md): a rebuild discarded a committed write that its survivor held.
 - [rebuild-starved](rebuild-starved.md): `range recover` never ends while leadership moves more often than every 45 s.
 - [rebuild-unlisted-key](rebuild-unlisted-key.md): a rebuild lost a write to a key that it did not list.
 - [rebuild-unnamed-node](rebuild-unnamed-node.md): `range recover` gave up a node that nobody had named, and emptied its keys.

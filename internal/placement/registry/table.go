@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -97,6 +98,8 @@ type Node struct {
 	MaxFormatLevel int
 	// Leftovers is from the last heartbeat that this leader has had.
 	Leftovers pdext.Leftovers
+	// NeedsOutcomesFrom is the last pdext.LockReport.NeedsFrom that this leader has had, or 0.
+	NeedsOutcomesFrom atomic.Uint64
 	// grantedAt is when this leader last granted the node an incarnation.
 	grantedAt time.Duration
 	// AcceptedAt is the uptime at which this leader last accepted a heartbeat from it, or 0.

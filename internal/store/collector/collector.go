@@ -51,6 +51,9 @@ type Config struct {
 	Replicas func(context.Context) ([]Replica, error)
 	// Read is kvapi.Ranges.Read, but does not count towards the node's load or latency.
 	Read func(context.Context, kvapi.Route, func(pebble.Reader, mvcc.Range) error) error
+	// Disk has the data of all those replicas. CheckCurrent fails if one of them may be behind.
+	Disk         pebble.Reader
+	CheckCurrent func(context.Context) error
 	// Report calls the coordinator. Ranges.SafePoint must then be at least that of the answer.
 	Report func(context.Context, pdext.LockReport) (*pdpb.GetGCSafePointResponse, error)
 }
@@ -67,12 +70,15 @@ func Run(ctx context.Context, config Config) {
 // clearedPoint is the safe point at which versions may be removed. It is all that the jobs share.
 type clearedPoint struct {
 	atomic.Uint64
-	moved chan struct{}
+	// keepFrom is an mvcc.KeepFrom. It is set first.
+	keepFrom atomic.Uint64
+	moved    chan struct{}
 }
 
-func (c *clearedPoint) set(safePoint uint64) {
+func (c *clearedPoint) set(safePoint, keepFrom uint64) {
+	keptFrom := c.keepFrom.Swap(keepFrom)
 	former := c.Swap(safePoint)
-	if former < safePoint && len(c.moved) == 0 {
+	if (former < safePoint || keptFrom != keepFrom) && len(c.moved) == 0 {
 		c.moved <- struct{}{}
 	}
 }

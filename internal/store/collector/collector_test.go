@@ -47,7 +47,7 @@ func newOneRange(t *testing.T) (*oneRange, Config) {
 	r := &oneRange{t: t, db: db}
 	now := func() time.Duration { return 0 }
 	return r, Config{
-		Now: now, Ranges: r,
+		Now: now, Ranges: r, Disk: db, CheckCurrent: func(context.Context) error { return nil },
 		Issued: kvapi.NewIssued(now, func(context.Context) (uint64, error) { return 1 << 40, nil }),
 		Read: func(_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
 		) error {

@@ -43,6 +43,7 @@ type lockSearch struct {
 	searchedFor uint64
 	// oldest is the oldest lock that the last pass over the ranges has left.
 	oldest pdext.OldLock
+	own    ownLocks
 }
 
 type rangeSearch struct {
@@ -65,7 +66,11 @@ func (c *lockSearch) run(ctx context.Context) {
 // pass goes over the ranges that this node leads, if the coordinator wants a search. A range that
 // cannot be read, or that keeps an old lock, is left for the next pass.
 func (c *lockSearch) pass(ctx context.Context) error {
-	if err := c.report(ctx, nil); err != nil || c.searching == 0 {
+	err := c.report(ctx, nil)
+	if err == nil && c.own.search(ctx, &c.Config, max(c.searching, c.cleared.Load())) {
+		err = c.report(ctx, nil)
+	}
+	if err != nil || c.searching == 0 {
 		return err
 	}
 	led, err := c.ledRanges(ctx)
@@ -181,6 +186,7 @@ func isSameLock(a, b *kvrpcpb.LockInfo) bool {
 func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
 	answer, err := c.Report(ctx, pdext.LockReport{
 		Node: c.Node, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
+		NeedsFrom: c.own.needsFrom,
 	})
 	if err != nil {
 		return err
@@ -192,7 +198,7 @@ func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
 		return nil
 	}
 	clearance := pdext.ClearanceOf(answer)
-	c.cleared.set(clearance.Cleared)
+	c.cleared.set(clearance.Cleared, clearance.KeepFrom)
 	unmatched := map[uint64]bool{}
 	for _, id := range clearance.Unmatched {
 		unmatched[id] = true

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -25,6 +26,8 @@ type removal struct {
 	// known has the node's replicas as of the last pass, in the order of their keys. It is not
 	// stored, so after a restart each range is read in full once.
 	known []progress
+	// keepFrom is that of the last pass.
+	keepFrom mvcc.KeepFrom
 }
 
 // progress says that a span of keys has no garbage below the safe point collectedAt. That stays
@@ -45,6 +48,11 @@ func (c *removal) run(ctx context.Context) {
 		safePoint := c.cleared.Load()
 		if safePoint == 0 {
 			continue
+		}
+		if mvcc.KeepFrom(c.cleared.keepFrom.Load()).Limit(safePoint) < safePoint {
+			// A quick search ends before the other nodes have reported on their own locks. Without
+			// this wait, outcomes would be written only to be removed seconds later.
+			machine.Sleep(ctx, 3*reportInterval)
 		}
 		// PD takes any safe point, and one in the future would block every transaction for good.
 		if err := c.Issued.Check(ctx, safePoint); err != nil {
@@ -79,6 +87,12 @@ func endsBy(end, limit []byte) bool {
 // last, since after a restart they can take hours. They make way for the next safe point, but only
 // once they have had half of the pass's time, so that neither kind starves.
 func (c *removal) pass(ctx context.Context, safePoint uint64) {
+	if keepFrom := mvcc.KeepFrom(c.cleared.keepFrom.Load()); keepFrom != c.keepFrom {
+		c.keepFrom = keepFrom
+		for i := range c.known { // Any range may have outcomes that need no longer be kept.
+			c.known[i].collectedAt = min(c.known[i].collectedAt, safePoint-1)
+		}
+	}
 	var due []*progress
 	for i := range c.known {
 		if p := &c.known[i]; p.Route != nil && p.collectedAt < safePoint {
@@ -114,7 +128,8 @@ func (c *removal) collect(ctx context.Context, p *progress, safePoint uint64) er
 		work := c.beginWork()
 		defer work.rest(ctx)
 		return kvapi.CollectSpan(ctx, c.Ranges, data, mvcc.GarbageSearch{
-			Range: r, Since: p.collectedAt, SafePoint: safePoint, Rest: func() { work.rest(ctx) },
+			Range: r, Since: p.collectedAt, SafePoint: safePoint, KeepFrom: c.keepFrom,
+			Rest: func() { work.rest(ctx) },
 		})
 	}
 	return c.Read(kvapi.WithRequestTime(ctx, safePoint), p.Route, read)

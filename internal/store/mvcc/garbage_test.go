@@ -45,7 +45,7 @@ func TestTheSearchesFindWhatALookupFinds(t *testing.T) {
 		safePoint := timestamps.Draw(t, "safe point")
 		var garbage, locked []string
 		for key, position := range a.keys(nil, nil, false) {
-			if len(slices.Collect(a.garbage(position, safePoint))) > 0 {
+			if len(slices.Collect(a.garbage(position, safePoint, 0))) > 0 {
 				garbage = append(garbage, string(key))
 			}
 			if l := a.lockAt(position); l != nil && l.LockVersion < safePoint {

@@ -136,6 +136,9 @@ func (a *access) versions(position []byte, ts uint64) iter.Seq2[uint64, *version
 // else could commit while it held the lock. After that, its version conflicts with every
 // transaction that could commit below it.
 func (a *access) committedAt(position []byte, startTS uint64) uint64 {
+	if commitTS := a.keptCommit(position, startTS); commitTS != 0 {
+		return commitTS
+	}
 	var first uint64
 	lower := timedKey(position, kindVersion, latest)
 	a.iterate(lower, timedKey(position, kindVersion, startTS), func(entries *pebble.Iterator) {

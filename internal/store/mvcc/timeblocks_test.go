@@ -83,7 +83,7 @@ func TestSkippingBlocksHidesNoGarbageAndNoLock(t *testing.T) {
 			a := &access{data: db}
 			for _, key := range keys {
 				position := keycodec.Encode([]byte(key))
-				for range a.garbage(position, safePoint) {
+				for range a.garbage(position, safePoint, 0) {
 					garbage = append(garbage, key)
 					break
 				}
@@ -143,7 +143,7 @@ func TestRowsAtRestAreNotReadAgain(t *testing.T) {
 	first, rests := blocksFor(0)
 	later, _ := blocksFor(10)
 	t.Logf("the first pass read %d blocks with %d rests, and the next %d", first, rests, later)
-	if first > rows/20 || later > first/20 || rests < rows/entriesPerRest {
+	if first > rows/20 || later > first/20 || rests < rows/EntriesPerRest {
 		t.Error("the search reads too much, or rests too little")
 	}
 }
