@@ -124,5 +124,16 @@ func (m *Map) Forget(start, end []byte) {
 	m.routes.forgotten++
 }
 
+// Widen extends [start, end) over the whole of the routes that Forget would drop.
+func (m *Map) Widen(start, end []byte) (wideStart, wideEnd []byte) {
+	if first, ok := m.At(start); ok {
+		start = slices.Clone(first.Start)
+	}
+	if last, ok := m.At(end); ok && bytes.Compare(last.Start, end) < 0 {
+		end = slices.Clone(last.End)
+	}
+	return start, end
+}
+
 // Forgotten counts the calls of Forget, which the list of changes does not show.
 func (m *Map) Forgotten() int { return m.routes.forgotten }

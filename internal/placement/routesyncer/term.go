@@ -217,6 +217,8 @@ func (t *Term) AwaitAllowed(ctx context.Context, stamp rangemap.Stamp) error {
 func (t *Term) Purge(start, end []byte, commit func(routesync.Purge) error) error {
 	s := t.syncer
 	var purge routesync.Purge
+	// A member that lags may have these routes' keys in older pieces, and must forget them all.
+	s.withMap(func(m *rangemap.Map) { start, end = m.Widen(start, end) })
 	s.update(func() { purge = s.copy.NextPurge(start, end) })
 	if err := commit(purge); err != nil {
 		return err
