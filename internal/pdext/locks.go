@@ -14,7 +14,11 @@ const (
 	oldLockKeyField
 	clearanceField
 	resolvesField
-	needsFromField
+)
+
+// These fields of the same call say which outcomes of transactions a collection must keep.
+const (
+	needsFromField protowire.Number = 7711 + iota
 	keepFromField
 )
 

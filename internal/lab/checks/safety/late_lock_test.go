@@ -54,6 +54,16 @@ func TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback(t *testing.T) {
 	labtest.Must(t, paid.Set(primary, []byte("90")))
 	labtest.Must(t, paid.Commit(ctx))
 	s.collect(s.stockGC)
+	labtest.Await(t, func() error {
+		question := &kvrpcpb.CheckTxnStatusRequest{
+			PrimaryKey: primary, LockTs: paid.StartTS(), CurrentTs: s.now(),
+		}
+		reply := s.send("a", tikvrpc.CmdCheckTxnStatus, question).(*kvrpcpb.CheckTxnStatusResponse)
+		if reply.CommitVersion != 0 {
+			return errors.New("the outcome is still kept, for a node that has yet to report")
+		}
+		return nil
+	})
 
 	for _, question := range []*kvrpcpb.CheckTxnStatusRequest{
 		{CurrentTs: s.now()},
