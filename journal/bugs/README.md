@@ -201,6 +201,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Raw keys and `DeleteRange`
 
+- [convert-overlooks-lost-copies](convert-overlooks-lost-copies.md): a repeated `raw convert` said that all bytes were checked, though a copy was gone.
 - [delete-range-half-transaction](delete-range-half-transaction.md): a DeleteRange lost acknowledged writes outside its span.
 - [delete-range-not-done](delete-range-not-done.md): `DeleteRange` of `txnkv` can return no error, and delete nothing.
 - [delete-range-refused-per-range](delete-range-refused-per-range.md): a repeated DeleteRange is refused once for each range whose leader has moved.
@@ -250,6 +251,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
+- [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.

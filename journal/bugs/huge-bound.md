@@ -28,6 +28,7 @@ A shorter cut would have passed bounds that already have routes.
 **Tests.** `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` in `internal/store`, with a mutant. It was not tried on real processes.
 
 **A sliver and a merge.** A range that is left with no keys, a sliver, is dropped without a look at its merges. It can be in none: a merge is ordered only
-between two routes at their present epochs, and no release has given a sliver a route. But a follower could shorten or merge a neighbour before it had dropped the sliver.
+between two routes at their present epochs, and no release has given a sliver a route. (A later reading of the releases confirmed that: the map of 0.1.0 refuses bounds over 16 KiB,
+and that of 0.1.1 those over 256 KiB. An independent check could make no sliver on 0.1.0 at all.) But a follower could shorten or merge a neighbour before it had dropped the sliver.
 That then lay inside the neighbour, and hid its later keys from the node's search, so a copy could have been installed over them. Slivers are now left out of
 that index. `TestASliverHidesNoNeighbourThatHasGrownOverIt` shows the wrong search, and has a mutant. The copy itself was not staged.
