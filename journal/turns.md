@@ -18,6 +18,9 @@ Three details came from asking what a queue could break:
 - **A transaction waits with no locks,** and before it takes its next start timestamp. A wait inside the prewrite would hold its other keys, and end in a conflict all the same.
 - **A loop of `Begin` and `Commit` gets turns too.** Its tries are matched by their keys. Otherwise the failing test would have passed only with other tellers.
 
+Those were not enough. Checks then showed that [callers who give up](bugs/given-up-turns-stop-hot-key.md), [slow tries](bugs/slow-update-blocks-key.md) and
+[writers who never queue](bugs/turns-starve-client-go.md) each needed a rule. The figures below are from before those fixes.
+
 Without contention, a commit and a prewrite each pay one atomic load.
 
 ## Figures

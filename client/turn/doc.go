@@ -17,6 +17,16 @@
 // limit. So there is no deadlock, and the most senior transaction loses only to those that had
 // their locks already.
 //
+// # Who must not suffer from it
+//
+// Some writers never queue: other clients, and callers that try once. So a transaction's first turn
+// yields to these outsiders, and only its later ones shut them out.
+//
+// A caller with a loop of its own may never use its turn. When such a tentative place expires
+// unused, those behind it are sent away, and its keys take no new ones for a while.
+//
+// A try that is too slow to end within a turn takes no place.
+//
 // # Why safety does not depend on it
 //
 // A place is no lock. It lives in one node's memory, and expires unless it is renewed. All that it

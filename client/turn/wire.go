@@ -12,7 +12,7 @@ import (
 // the value is used. The request holds a Request, and the reply is one Answer.
 //
 // A prewrite gives its seniority in its context's task_id, which older nodes ignore. If that is 0,
-// its seniority is its start timestamp.
+// it is an outsider's, which may never queue, and its seniority is its start timestamp.
 const (
 	Service    = "meridian.Turns"
 	MethodName = "Await"
@@ -27,7 +27,13 @@ const (
 	// MaxLife bounds how long the place of a dead gateway holds others up. Its locks last as long.
 	MaxLife = 3 * time.Second
 
-	headerBytes = 2 * 8
+	headerBytes = 3 * 8
+)
+
+// These are the bits of a Request's flags.
+const (
+	yieldsFlag = 1 << iota
+	tentativeFlag
 )
 
 // Answer is a node's reply to a Request.
@@ -53,15 +59,28 @@ type Request struct {
 	Seniority uint64
 	// Life is how long the place is kept after the answer, and after each of its prewrites.
 	Life time.Duration
+	// Yields lets outsiders write while this place is first.
+	Yields bool
+	// IsTentative says that the application has not promised another try.
+	IsTentative bool
 	// Keys is empty if the transaction gives its place up.
 	Keys []Key
 }
 
-// Encode writes each number as 8 bytes, with the most significant first. Life is in nanoseconds.
+// Encode writes each number as 8 bytes, with the most significant first: the seniority, the life
+// in nanoseconds, the flags, and the keys.
 func (r Request) Encode() []byte {
 	data := make([]byte, 0, headerBytes+8*len(r.Keys))
 	data = binary.BigEndian.AppendUint64(data, r.Seniority)
 	data = binary.BigEndian.AppendUint64(data, uint64(r.Life))
+	var flags uint64
+	if r.Yields {
+		flags |= yieldsFlag
+	}
+	if r.IsTentative {
+		flags |= tentativeFlag
+	}
+	data = binary.BigEndian.AppendUint64(data, flags)
 	for _, key := range r.Keys {
 		data = binary.BigEndian.AppendUint64(data, uint64(key))
 	}
@@ -74,9 +93,12 @@ func DecodeRequest(data []byte) (Request, error) {
 		return Request{}, fmt.Errorf("a request for a turn has %d bytes: it takes %d, and 8 for "+
 			"each of up to %d keys", len(data), headerBytes, MaxKeys)
 	}
+	flags := binary.BigEndian.Uint64(data[16:])
 	r := Request{
-		Seniority: binary.BigEndian.Uint64(data),
-		Life:      time.Duration(min(binary.BigEndian.Uint64(data[8:]), uint64(MaxLife))),
+		Seniority:   binary.BigEndian.Uint64(data),
+		Life:        time.Duration(min(binary.BigEndian.Uint64(data[8:]), uint64(MaxLife))),
+		Yields:      flags&yieldsFlag != 0,
+		IsTentative: flags&tentativeFlag != 0,
 	}
 	for rest := data[headerBytes:]; len(rest) > 0; rest = rest[8:] {
 		r.Keys = append(r.Keys, Key(binary.BigEndian.Uint64(rest)))

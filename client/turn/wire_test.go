@@ -10,8 +10,9 @@ func TestARequestIsDecodedWithinItsBounds(t *testing.T) {
 	for life, kept := range map[time.Duration]time.Duration{
 		time.Second: time.Second, time.Hour: MaxLife, -1: MaxLife,
 	} {
-		got, err := DecodeRequest(Request{7, life, []Key{1, 2}}.Encode())
-		if want := (Request{7, kept, []Key{1, 2}}); err != nil || !reflect.DeepEqual(got, want) {
+		got, err := DecodeRequest(Request{7, life, true, true, []Key{1, 2}}.Encode())
+		want := Request{7, kept, true, true, []Key{1, 2}}
+		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("a life of %v was decoded as %+v: %v", life, got, err)
 		}
 	}

@@ -39,7 +39,7 @@ func (t *Txn) Commit(ctx context.Context) error {
 	}
 	db := t.snapshot.db
 	tries := db.losers.resume(t)
-	err := t.commit(ctx, tries.seniority)
+	err := t.commit(ctx, tries.claim(t))
 	if errors.Is(err, ErrConflict) {
 		tries.lose(ctx, t)
 		if db.losers.remember(t, tries) {
@@ -50,12 +50,13 @@ func (t *Txn) Commit(ctx context.Context) error {
 	return err
 }
 
-// commit takes the seniority of the transaction's earlier tries, or 0.
+// commit takes the result of contender.claim.
 func (t *Txn) commit(ctx context.Context, seniority uint64) error {
 	if t.hasEnded {
 		return t.result
 	}
 	t.hasEnded = true
+	t.worked = time.Since(t.began)
 	defer t.hold.Release()
 	if len(t.writes) > 0 {
 		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS()), seniority: seniority}

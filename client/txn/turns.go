@@ -3,8 +3,10 @@ package txn
 // This file gets a transaction that keeps losing conflicts its turn. Package turn has the rule.
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -18,12 +20,16 @@ const (
 	// turnPatience bounds one wait for a turn. The transaction then tries anyway, and keeps its
 	// seniority.
 	turnPatience = 10 * time.Second
+	// maxTurn bounds how long one try of DB.Update keeps others from its keys.
+	maxTurn = 10 * time.Second
 	// turnCallTimeout leaves room for a round trip to a far zone. A silent node is not waited for.
 	turnCallTimeout = turn.MaxWait + 200*time.Millisecond
 )
 
 // contender is what the tries of one transaction have in common.
 type contender struct {
+	// isUpdate says that DB.Update makes the tries, so that another is sure to follow a loss.
+	isUpdate bool
 	// seniority is the start timestamp of the first try that lost, or 0.
 	seniority uint64
 	losses    int
@@ -31,6 +37,23 @@ type contender struct {
 	places map[string][]turn.Key
 	// hasTurn says that it was first in all its queues after its last loss.
 	hasTurn bool
+	// life is how long that turn should last.
+	life time.Duration
+}
+
+// claim is the seniority that a try's prewrites give, or 0 if it is an outsider so far.
+func (c *contender) claim(t *Txn) uint64 {
+	if !c.isUpdate && c.losses < lossesBeforeQueueing {
+		return 0
+	}
+	return cmp.Or(c.seniority, uint64(t.StartTS()))
+}
+
+func (c *contender) request() turn.Request {
+	return turn.Request{
+		Seniority: c.seniority, Life: c.life,
+		Yields: c.losses == lossesBeforeQueueing, IsTentative: !c.isUpdate,
+	}
 }
 
 // lose notes that a try has lost a conflict, and waits for the transaction's turn if it is due one.
@@ -44,8 +67,16 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 	if c.losses < lossesBeforeQueueing {
 		return
 	}
+	longest := turn.MaxLife
+	if c.isUpdate {
+		longest = maxTurn
+	}
+	if t.worked+turn.MaxWait > longest {
+		c.leave(db) // It would hold the others up, and then lose all the same.
+		return
+	}
 	// A place must outlast the wait for the other nodes' answers, and then the next try.
-	life := turn.MaxWait + 2*time.Since(t.began)
+	c.life = min(turn.MaxWait+2*time.Since(t.began), longest)
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -59,7 +90,7 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 		c.leave(db) // These nodes no longer lead any of its keys.
 		c.places = places
 		asked := time.Now()
-		answers := db.askForTurns(ctx, c.seniority, life, places)
+		answers := db.askForTurns(ctx, c.request(), places)
 		if !slices.Contains(answers, turn.Waiting) {
 			c.hasTurn = !slices.Contains(answers, turn.Refused)
 			return
@@ -68,18 +99,34 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 	}
 }
 
+// keepTurnDuring runs a try. It renews a turn that should last longer than a node keeps a place.
+func (c *contender) keepTurnDuring(ctx context.Context, t *Txn, try func(*Txn) error) error {
+	if c.life > turn.MaxLife && len(c.places) > 0 {
+		var renewals sync.WaitGroup
+		defer renewals.Wait()
+		ctx, cancel := context.WithTimeout(ctx, c.life-turn.MaxLife+renewalInterval)
+		defer cancel()
+		renewals.Go(func() {
+			for sleep(ctx, renewalInterval) {
+				t.snapshot.db.askForTurns(ctx, c.request(), c.places)
+			}
+		})
+	}
+	return try(t)
+}
+
 // leave gives all places up, in the background. One that is not reached expires.
 func (c *contender) leave(db *DB) {
 	if len(c.places) == 0 {
 		return
 	}
-	seniority := c.seniority
+	request := turn.Request{Seniority: c.seniority}
 	places := c.places
 	c.places = nil
 	for addr := range places {
 		places[addr] = nil
 	}
-	db.cleanUp(func(ctx context.Context) { db.askForTurns(ctx, seniority, 0, places) })
+	db.cleanUp(func(ctx context.Context) { db.askForTurns(ctx, request, places) })
 }
 
 // placesFor groups keys by the addresses of the nodes that are thought to lead them.
@@ -100,13 +147,14 @@ func (db *DB) placesFor(ctx context.Context, keys [][]byte) (map[string][]turn.K
 // askForTurns asks all nodes side by side. A node that gives no answer counts as having refused, as
 // does one of an older release.
 func (db *DB) askForTurns(
-	ctx context.Context, seniority uint64, life time.Duration, places map[string][]turn.Key,
+	ctx context.Context, request turn.Request, places map[string][]turn.Key,
 ) (answers []turn.Answer) {
 	ctx, cancel := context.WithTimeout(ctx, turnCallTimeout)
 	defer cancel()
 	answered := make(chan turn.Answer, len(places))
 	for addr, keys := range places {
-		request := turn.Request{Seniority: seniority, Life: life, Keys: keys}
+		request := request
+		request.Keys = keys
 		go func() { answered <- db.askForTurn(ctx, addr, request) }()
 	}
 	for range places {

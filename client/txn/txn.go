@@ -19,6 +19,8 @@ type Txn struct {
 	hold     *client.Hold
 	// began is just before the start timestamp was taken.
 	began time.Time
+	// worked is the time from then until Commit was called.
+	worked time.Duration
 	// writes is by key.
 	writes map[string]*kvrpcpb.Mutation
 	// hasID is set by ID, and outgrewID by the write of another key after that.

@@ -13,18 +13,18 @@ import (
 func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 	began := time.Now()
 	var pauses backoff
-	var tries contender
+	tries := contender{isUpdate: true}
 	defer tries.leave(db)
 	for {
 		t, err := db.Begin(ctx)
 		if err != nil {
 			return err
 		}
-		if err := change(t); err != nil {
+		if err := tries.keepTurnDuring(ctx, t, change); err != nil {
 			t.Rollback()
 			return err
 		}
-		err = t.commit(ctx, tries.seniority)
+		err = t.commit(ctx, tries.claim(t))
 		if !errors.Is(err, ErrConflict) || time.Since(began) > patience {
 			return err
 		}

@@ -189,15 +189,19 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [gc-half-transaction](gc-half-transaction.md): moving the safe point rolled back half of an acknowledged transfer.
 - [gc-repeated-commit](gc-repeated-commit.md): a committed transfer was told to run again.
 - [gc-stuck](gc-stuck.md): the search for old versions cannot be stopped, and falls behind.
+- [given-up-turns-stop-hot-key](given-up-turns-stop-hot-key.md): callers that gave up after their second conflict stopped all commits on a key.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
 - [safe-point-of-stock-nodes](safe-point-of-stock-nodes.md): the safe point moved although nobody resolved locks.
+- [slow-loser-blocks-hot-key](slow-loser-blocks-hot-key.md): a transaction of over 3 s stopped a busy key at each try.
+- [slow-update-blocks-key](slow-update-blocks-key.md): an `Update` of over 3 s kept others from its keys for a minute, and still failed.
 - [starved-transfers](starved-transfers.md): a transfer could lose every conflict for a minute.
 - [status-at-other-key](status-at-other-key.md): `TxnStatus` called a committed payment rolled back, at a key that it had only read.
 - [suffixed-bound](suffixed-bound.md): a reverse scan left out a key at a bound that clients misread.
 - [timestamp-without-time](timestamp-without-time.md): a transaction that started at 1 was told that committed keys do not exist.
 - [timestamp-zero](timestamp-zero.md): a transaction was told that committed keys do not exist.
+- [turns-starve-client-go](turns-starve-client-go.md): a writer that takes no turns never committed on a key where others did.
 
 ## Raw keys and `DeleteRange`
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/client/turn"
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -114,6 +115,30 @@ func raceForCounters(t *testing.T, run func(*txn.DB, context.Context, func(*txn.
 			t.Errorf("the counter %q is %s, and not %s", key, got, want)
 		}
 	}
+}
+
+// In each try, an outsider writes the key just after a place that was not renewed would expire.
+//
+//suite:long
+func TestATurnLastsThroughASlowUpdate(t *testing.T) {
+	ctx := t.Context()
+	cluster := standin.Start(t)
+	key := []byte("account")
+	tries := 0
+	labtest.Must(t, openDB(t, cluster).Update(ctx, func(slow *txn.Txn) error {
+		tries++
+		if tries > 6 {
+			return errors.New("the slow transaction is starved")
+		}
+		if tries > 2 { // The first two have no turn.
+			time.Sleep(turn.MaxLife + turn.MaxWait)
+		}
+		rival := must(openDB(t, cluster).Begin(ctx))
+		rival.Put(key, nil)
+		_ = rival.Commit(ctx) // It loses once the slow transaction has the key to itself.
+		slow.Put(key, nil)
+		return nil
+	}))
 }
 
 func TestEachPartOfATurnIsMissedWhenRemoved(t *testing.T) {

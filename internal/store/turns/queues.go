@@ -18,6 +18,9 @@ const (
 	maxEntries = 1 << 16
 	// maxQueue bounds one queue, which each of its requests searches under the node's one mutex.
 	maxQueue = 1024
+	// After a tentative place has expired unused, its keys take no other for restFactor times its
+	// life. So callers that give up keep a key idle for at most a fifth of the time.
+	restFactor = 4
 )
 
 // Queues is safe for concurrent use. Its zero value is empty.
@@ -29,6 +32,9 @@ type Queues struct {
 	bySeniority map[uint64]*place
 	// byKey has each queue with the most senior first, and no empty ones.
 	byKey map[turn.Key][]*place
+	// resting has up to maxEntries keys at which a place has gone unused, with its seniority. Its
+	// owner may only have been late, so just its juniors are refused.
+	resting map[turn.Key]uint64
 }
 
 // place is one transaction's entry in the queues of all its keys.
@@ -47,6 +53,8 @@ type place struct {
 	waits int
 	// isWriting says that a prewrite has passed since the owner last asked for its turn.
 	isWriting bool
+	// yields and isTentative are as in turn.Request.
+	yields, isTentative bool
 }
 
 // IsEmpty takes no lock, so that a node without contention pays nothing.
@@ -59,21 +67,34 @@ func (q *Queues) Await(ctx context.Context, request turn.Request) turn.Answer {
 	keys := slices.Compact(slices.Sorted(slices.Values(request.Keys)))
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	isResting := func(key turn.Key) bool {
+		unused, rests := q.resting[key]
+		return rests && unused < request.Seniority
+	}
+	isNew := q.bySeniority[request.Seniority] == nil
+	if isNew && request.IsTentative && slices.ContainsFunc(keys, isResting) {
+		return turn.Refused
+	}
 	p := q.enter(request.Seniority, keys)
 	if p == nil {
 		return turn.Refused
 	}
 	p.life = request.Life
+	p.yields = request.Yields
+	p.isTentative = request.IsTentative
 	p.isWriting = false
 	p.keepFor(turn.MaxWait + p.life)
 	p.move()
 	p.waits++
 	ahead := q.aheadOf(p)
-	for ahead != nil && q.sleep(ctx, ahead) {
+	for ahead != nil && q.sleep(ctx, ahead) && q.has(p) {
 		ahead = q.aheadOf(p)
 	}
 	p.waits--
 	p.keepFor(p.life)
+	if !q.has(p) {
+		return turn.Refused
+	}
 	if ahead != nil {
 		return turn.Waiting
 	}
@@ -125,6 +146,16 @@ func (q *Queues) Pass(ctx context.Context, seniority uint64, keys []turn.Key) (a
 	return 0, true
 }
 
+// yieldsAt says whether an outsider may write some keys, whoever waits for them.
+func (q *Queues) yieldsAt(keys []turn.Key) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !slices.ContainsFunc(keys, func(key turn.Key) bool {
+		queue := q.byKey[key]
+		return len(queue) > 0 && !queue[0].yields
+	})
+}
+
 // sleep releases the mutex meanwhile. It returns false if ctx has ended first.
 func (q *Queues) sleep(ctx context.Context, until <-chan struct{}) bool {
 	q.mu.Unlock()
@@ -163,6 +194,7 @@ func (q *Queues) enter(seniority uint64, keys []turn.Key) *place {
 	if q.byKey == nil {
 		q.byKey = map[turn.Key][]*place{}
 		q.bySeniority = map[uint64]*place{}
+		q.resting = map[turn.Key]uint64{}
 	}
 	p := &place{
 		seniority: seniority, keys: keys, gone: make(chan struct{}), moved: make(chan struct{}),
@@ -180,9 +212,36 @@ func (q *Queues) enter(seniority uint64, keys []turn.Key) *place {
 func (q *Queues) expire(p *place) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.has(p) && !time.Now().Before(p.expires) {
-		q.remove(p)
+	if !q.has(p) || time.Now().Before(p.expires) {
+		return
 	}
+	q.remove(p)
+	if p.isTentative && !p.isWriting {
+		q.restAfter(p)
+	}
+}
+
+// restAfter takes an unused place as a sign that the tentative ones behind it would go unused too.
+func (q *Queues) restAfter(unused *place) {
+	var rested []turn.Key
+	for _, key := range unused.keys {
+		for _, p := range q.byKey[key] {
+			if p.isTentative && p.seniority > unused.seniority {
+				q.remove(p)
+			}
+		}
+		if _, rests := q.resting[key]; !rests && len(q.resting) < maxEntries {
+			q.resting[key] = unused.seniority
+			rested = append(rested, key)
+		}
+	}
+	time.AfterFunc(restFactor*unused.life, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		for _, key := range rested {
+			delete(q.resting, key)
+		}
+	})
 }
 
 func (q *Queues) remove(p *place) {

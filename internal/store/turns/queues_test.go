@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/ledgerline/meridian/client/turn"
 )
 
@@ -115,5 +117,50 @@ func TestTheQueuesAreBounded(t *testing.T) {
 		}
 		s.ask(maxEntries+1, turn.Refused, 1)
 		s.prewrite(maxEntries+1, true, 0, 1)
+	})
+}
+
+func TestAnUnusedTurnSendsTheOtherTentativePlacesAway(t *testing.T) {
+	play(t, func(s *scene) {
+		askTentatively := func(seniority uint64, want turn.Answer) {
+			got := s.Await(s.Context(), turn.Request{
+				Seniority: seniority, Life: turn.MaxWait / 2, IsTentative: true,
+				Keys: []turn.Key{'a'},
+			})
+			if got != want {
+				s.Errorf("transaction %d got the answer %d, and not %d", seniority, got, want)
+			}
+		}
+		askTentatively(10, turn.First)
+		go askTentatively(20, turn.Refused)
+		askTentatively(30, turn.Refused)
+		askTentatively(40, turn.Refused)
+		s.prewrite(50, true, 0, 'a')
+		s.ask(60, turn.First, 'a')
+		s.leave(60)
+		time.Sleep(restFactor * turn.MaxWait)
+		askTentatively(70, turn.First)
+	})
+}
+
+func TestOnlyOutsidersPassATurnThatYields(t *testing.T) {
+	play(t, func(s *scene) {
+		key := []byte("a")
+		passes := func(yields bool, seniority uint64) bool {
+			keys := []turn.Key{turn.KeyOf(key)}
+			s.Await(s.Context(), turn.Request{Seniority: 1, Life: life, Yields: yields, Keys: keys})
+			go s.ask(2, turn.Waiting, keys...)
+			synctest.Wait()
+			return s.Conflict(s.Context(), &kvrpcpb.PrewriteRequest{
+				Context: &kvrpcpb.Context{TaskId: seniority}, StartVersion: 3,
+				Mutations: []*kvrpcpb.Mutation{{Key: key}},
+			}) == nil
+		}
+		if !passes(true, 0) {
+			s.Error("an outsider is shut out of every turn")
+		}
+		if passes(true, 3) || passes(false, 0) {
+			s.Error("a prewrite has jumped the queue")
+		}
 	})
 }

@@ -45,6 +45,9 @@ func (q *Queues) Conflict(ctx context.Context, req *kvrpcpb.PrewriteRequest) *kv
 	for i, mutation := range req.Mutations {
 		keys[i] = turn.KeyOf(mutation.GetKey())
 	}
+	if req.Context.GetTaskId() == 0 && q.yieldsAt(keys) {
+		return nil
+	}
 	at, ok := q.Pass(ctx, cmp.Or(req.Context.GetTaskId(), req.StartVersion), keys)
 	if ok {
 		return nil
