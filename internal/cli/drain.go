@@ -132,9 +132,15 @@ func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) 
 				"which may still hold data: drain it again once it is listed", id)
 		}
 	}
+	isUnsaved := slices.ContainsFunc(nodes, func(n admin.Node) bool {
+		return slices.Contains(plan.Nodes, n.ID) && n.IsRemovalUnsaved
+	})
 	nodes = slices.DeleteFunc(nodes, func(n admin.Node) bool {
 		return !slices.Contains(plan.Nodes, n.ID) || n.Intent == rangemap.Removed
 	})
+	if len(nodes) == 0 && isUnsaved {
+		return "waiting for the keepers of the roll to store the removal", nil
+	}
 	if len(nodes) == 0 {
 		return "", nil
 	}

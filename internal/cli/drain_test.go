@@ -69,3 +69,21 @@ func TestADrainDoesNotSucceedForANodeThatARestoreForgot(t *testing.T) {
 		t.Error("the drain ended before the restore")
 	}
 }
+
+func TestADrainIsNotOverWhileARestoreCouldUndoTheRemoval(t *testing.T) {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/api/nodes" {
+			fmt.Fprint(w, "{}")
+			return
+		}
+		fmt.Fprint(w, `[{"id":4,"intent":"removed","removal_unsaved":true}]`)
+	}))
+	defer leader.Close()
+	var command drainCmd
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	left, err := command.progress(t.Context(), drainPlan{Nodes: []rangemap.NodeID{4}})
+	if left == "" || err != nil {
+		t.Errorf("the drain is over, with the error %v", err)
+	}
+}

@@ -90,15 +90,11 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 			"the old name and address, no command is needed: " +
 			"just start it with an empty directory"))
 	}
-	var group health.Status
-	err = c.api.Get(ctx, "/api/group", &group)
+	group, err := groupWith(ctx, c.operatorFlags, c.Old)
 	if err != nil {
 		return err
 	}
-	old, listed := group.Member(c.Old)
-	if !listed && !slices.Contains(group.FormerMembers, c.Old) {
-		return errNotAMember(c.Old, group)
-	}
+	old, _ := group.Member(c.Old)
 	for _, other := range group.Members {
 		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
 		if repeats && other.Name != c.Old {
@@ -167,17 +163,16 @@ func parseMember(text string) (leadership.Member, error) {
 	return members[0], nil
 }
 
-// groupWith returns the leader's status. It fails unless the group has a member of this name.
+// groupWith returns the leader's status. It fails unless the group has a member of this name, or
+// had one, whose removal the command may be repeating.
 func groupWith(ctx context.Context, f operatorFlags, name string) (group health.Status, err error) {
 	err = f.api.Get(ctx, "/api/group", &group)
-	if _, listed := group.Member(name); err == nil && !listed {
-		err = errNotAMember(name, group)
+	_, listed := group.Member(name)
+	if err == nil && !listed && !slices.Contains(group.FormerMembers, name) {
+		err = cmdline.BadInput(
+			fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
 	}
 	return group, err
-}
-
-func errNotAMember(name string, group health.Status) error {
-	return cmdline.BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
 }
 
 type addedMember struct {
@@ -205,10 +200,6 @@ func addMember(
 ) (addedMember, error) {
 	var group health.Status
 	err := adminclient.ThroughLeaderChanges(ctx, func() error {
-		err := f.api.Get(ctx, "/api/group", &group)
-		if known, _ := group.Member(member.Name); err != nil || known.Addr == member.Addr {
-			return err
-		}
 		group = health.Status{} // Decoding would keep the keys that the answer omits.
 		return f.api.Post(ctx, "/api/members", member, &group)
 	})
@@ -260,7 +251,7 @@ func tryToRemoveMember(
 	if err == nil && group.Leader == name {
 		err = f.api.Post(ctx, "/api/handover", admin.Handover{}, &group)
 	}
-	if _, listed := group.Member(name); err != nil || !listed {
+	if err != nil {
 		return group, err
 	}
 	group = health.Status{} // Decoding would keep the keys that the answer omits.

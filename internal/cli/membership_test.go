@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -62,6 +65,31 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 		if isRemoved.Load() != wantsRemoval || saysUnchanged == wantsRemoval {
 			t.Errorf("for %s, c is removed: %v, and the exit code is %d (%v)",
 				successor, isRemoved.Load(), ExitCode(err), err)
+		}
+	}
+}
+
+// An earlier run has added d and removed c, and timed out while it waited for the roll.
+func TestARepeatedChangeOfMembersIsNotConfirmedUntilItIsSaved(t *testing.T) {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			httpjson.WriteError(w, placement.ErrKeepersAway)
+			return
+		}
+		fmt.Fprint(w, `{"members":[{"name":"a","addr":"h:1"},{"name":"d","addr":"h:4"}],`+
+			`"former_members":["c"]}`)
+	}))
+	defer leader.Close()
+	addrs := []string{leader.Listener.Addr().String()}
+	flags := operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+	yes := yesFlag{Yes: true}
+	for name, run := range map[string]func(context.Context) error{
+		"add":     memberAddCmd{"d=h:4", flags}.Run,
+		"remove":  memberRemoveCmd{"c", flags, yes}.Run,
+		"replace": memberReplaceCmd{"c", "d=h:4", flags, yes}.Run,
+	} {
+		if err := run(t.Context()); ExitCode(err) != cmdline.ExitUnavailable {
+			t.Errorf("`member %s` ends with: %v", name, err)
 		}
 	}
 }

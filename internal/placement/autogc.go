@@ -62,7 +62,7 @@ func (l *Leader) addDefaultGC(records map[string]any) {
 
 // ChangeGCPolicy commits an edit of the lifetime, or of the limit on gateways' holds.
 func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) error {
-	return l.decide(ctx, func() error {
+	return l.decide(ctx, gcKey, func() error {
 		if l.FormatLevel() < autoGCLevel {
 			return fmt.Errorf("%w: garbage collection runs by itself only from format level %d: "+
 				"run `meridian upgrade finalize` first", ErrRefused, autoGCLevel)
@@ -208,7 +208,7 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 	}
 	var nodesErr error
 	state.HasStockNodes, nodesErr = l.hasStockNodes()
-	return state, l.Confirmed(ctx, cmp.Or(err, pointsErr, nodesErr))
+	return state, l.Shown(ctx, cmp.Or(err, pointsErr, nodesErr))
 }
 
 // GCOverdue is GCState.Overdue, without a quorum check.

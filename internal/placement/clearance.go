@@ -82,6 +82,9 @@ func (l *Leader) ReportLocks(
 	if err != nil {
 		return pdext.Clearance{}, l.Confirmed(ctx, err)
 	}
+	if err := l.awaitShownSaved(ctx); err != nil {
+		return pdext.Clearance{}, err
+	}
 	spans, unmatched, err := l.searchedSpans(trust.CallerFrom(ctx), report)
 	if err != nil {
 		return pdext.Clearance{}, l.Confirmed(ctx, err)

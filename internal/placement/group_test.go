@@ -61,6 +61,11 @@ type group struct {
 	keepersAreAway atomic.Bool
 	// rollHasRunOut says that a recovery may have replaced the group.
 	rollHasRunOut atomic.Bool
+	// membersKeepUp has every member store the log, even while the keepers are away.
+	membersKeepUp atomic.Bool
+	// durable and rolled are the oldest logs from which the members could recover by themselves,
+	// and of which a restore could find the roll.
+	durable, rolled atomic.Pointer[map[string][]byte]
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
 	listeners sync.Map
 

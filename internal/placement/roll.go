@@ -64,23 +64,15 @@ func (l *Leader) AwaitDurable(ctx context.Context) error {
 }
 
 // ErrKeepersAway says that a caller's time ran out while it waited for the roll.
-var ErrKeepersAway = errors.New("too few storage nodes have stored the latest roll, so a " +
-	"recovery could still undo what this call has changed: start those that are down, or remove " +
-	"each one that is lost")
+var ErrKeepersAway = errors.New("the latest changes are in force, but too few storage nodes have " +
+	"stored the latest roll, so a recovery or a restore could still undo them: start those that " +
+	"are down, or remove each one that is lost, and then repeat this")
 
 func (l *Leader) waitedForRoll(ctx context.Context, err error) error {
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("%w (%w)", ErrKeepersAway, err)
 	}
 	return l.asNotLeader(ctx, err)
-}
-
-// decide is change for what a client or an operator is told is saved, and nobody would send again.
-func (l *Leader) decide(ctx context.Context, do func() error) error {
-	if err := l.change(ctx, do); err != nil {
-		return err
-	}
-	return l.AwaitDurable(ctx)
 }
 
 // beganFromRoll reads fromRollKey for this generation.

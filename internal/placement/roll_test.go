@@ -20,11 +20,18 @@ func (s settler) Await(context.Context, leadership.Fence) error {
 	if s.keepersAreAway.Load() {
 		return errors.New("the term has ended before the keepers returned")
 	}
+	records := s.Records("")
+	s.rolled.Store(&records)
+	s.durable.Store(&records)
 	return nil
 }
 
 func (s settler) AwaitDurable(ctx context.Context, fence leadership.Fence) error {
-	return s.Await(ctx, fence)
+	if !s.membersKeepUp.Load() {
+		return s.Await(ctx, fence)
+	}
+	s.durable.Store(new(s.Records("")))
+	return nil
 }
 
 func (s settler) HearsEveryMember() bool { return true }

@@ -61,6 +61,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [id-beyond-horizon](id-beyond-horizon.md): a restore could give a new node's ID again.
 - [ids-outrun-their-floor](ids-outrun-their-floor.md): large splits took IDs faster than their floor grew.
 - [lone-recovery-wrong-date](lone-recovery-wrong-date.md): one wrong date at a reboot moved a group of one 300 days ahead.
+- [member-add-retry-not-durable](member-add-retry-not-durable.md): a repeated `member add` succeeded before the change was saved.
 - [name-reused-after-restore](name-reused-after-restore.md): a restore forgot which names had been removed.
 - [named-survivor](named-survivor.md): a restore serves old data after a true `--switched-off`.
 - [no-witness-left](no-witness-left.md): old data is served once every witness of the newer data is gone.
@@ -77,6 +78,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
 - [restore-floor](restore-floor.md): timestamps go back across a restore under slow wall clocks.
+- [restore-forgets-removal](restore-forgets-removal.md): a restore took back a node whose removal had been confirmed.
+- [restore-forgets-revocation](restore-forgets-revocation.md): a restore forgot a revocation that had been confirmed.
 - [restore-lead-adds-up](restore-lead-adds-up.md): restores in quick succession made timestamps go back, with every clock right.
 - [restore-old-address](restore-old-address.md): after a restore, a running node kept the address and labels of the backup.
 - [restore-reused-address](restore-reused-address.md): after a restore, a node at a retired node's address is refused.
@@ -88,6 +91,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [second-recovery-by-clocks](second-recovery-by-clocks.md): a recovery by the clocks, just after one by the roll, went back.
 - [shut-out-on-roll](shut-out-on-roll.md): a second rebuild could let in the nodes that the first gave up.
 - [stale-voucher](stale-voucher.md): a member that knew its disk to be old vouched for a recovery.
+- [unattended-recovery-lowers-safe-point](unattended-recovery-lowers-safe-point.md): the safe point went down after the group had recovered by itself.
 - [uncommitted-first-roll](uncommitted-first-roll.md): a recovery trusts a first roll that bound nobody.
 - [undrained-retired-node](undrained-retired-node.md): after a restore, `drain --cancel` kept a node that takes no replica.
 - [unmounted-newcomer](unmounted-newcomer.md): after a restore, an empty node kept a newer node from its own address.

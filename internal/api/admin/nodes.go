@@ -28,6 +28,8 @@ type Node struct {
 	SilenceIsBound bool `json:"silence_is_lower_bound,omitempty"`
 	// Retired says that the node has noted its removal on its own disk, so that it is final.
 	Retired bool `json:"retired,omitempty"`
+	// IsRemovalUnsaved says that the node is removed, but that a restore could still undo that.
+	IsRemovalUnsaved bool `json:"removal_unsaved,omitempty"`
 }
 
 // Rack names the node's rack, as ZONE/RACK if it has a zone, and is empty if it has no such label.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
@@ -109,10 +110,14 @@ func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {
 	return admin.Finalized{PreviousLevel: previous, Level: level}, httpjson.AsRefusal(err)
 }
 
+// addMember succeeds for a member that is listed already, so that it can be repeated.
 func (s *Server) addMember(r *http.Request) (any, error) {
 	member, err := httpjson.Decode[leadership.Member](r)
 	if err != nil {
 		return nil, err
+	}
+	if known, listed := s.member.Status().Member(member.Name); listed && known.Addr == member.Addr {
+		return s.confirmedStatus(r.Context())
 	}
 	term, err := s.member.Term()
 	if err == nil {
@@ -121,7 +126,21 @@ func (s *Server) addMember(r *http.Request) (any, error) {
 	return s.health.Status(), httpjson.AsRefusal(err)
 }
 
+// confirmedStatus answers a change of members that an earlier call has made.
+func (s *Server) confirmedStatus(ctx context.Context) (any, error) {
+	term, err := s.member.Term()
+	if err != nil {
+		return nil, err
+	}
+	return s.health.Status(), term.Confirm(ctx)
+}
+
+// removeMember succeeds for a member that has been removed already, so that it can be repeated.
 func (s *Server) removeMember(r *http.Request) (any, error) {
+	group := s.health.Status()
+	if slices.Contains(group.FormerMembers, r.PathValue("name")) && !group.ChangeUnconfirmed {
+		return s.confirmedStatus(r.Context())
+	}
 	err := s.removeMemberNamed(r.Context(), r.PathValue("name"))
 	return s.health.Status(), err
 }

@@ -39,8 +39,8 @@ func (s *Server) pdWriteRoutes() []router.Route {
 
 		route("POST", "leader/resign", atLeader(s.pdHandover)),
 		route("POST", "leader/transfer/{name}", atLeader(s.pdHandover)),
-		route("DELETE", "members/name/{name}", atLeader(s.pdDeleteMember)),
-		route("DELETE", "members/id/{id}", atLeader(s.pdDeleteMember)),
+		route("DELETE", "members/name/{name}", atLeader(s.durably(s.pdDeleteMember))),
+		route("DELETE", "members/id/{id}", atLeader(s.durably(s.pdDeleteMember))),
 
 		route("POST", "operators", withPlacement(pdAddOperator)),
 		route("DELETE", "operators/{id}", withPlacement(cancelMove)),

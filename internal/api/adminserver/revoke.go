@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
@@ -78,19 +77,18 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 		err = s.renewSecret(r.Context(), term)
 	}
 	if err == nil {
-		s.awaitRoll(r.Context())
+		err = s.awaitRevocationsSaved(r.Context())
 	}
 	return json.RawMessage(encoded), err
 }
 
-// awaitRoll gives the keepers a moment to store a revocation, so that no restore forgets it. It is
-// in force either way, and the command names the storage nodes that have yet to confirm it.
-func (s *Server) awaitRoll(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if leader, err := s.placement.Leader(ctx); err == nil {
-		_ = leader.AwaitRoll(ctx)
+// awaitRevocationsSaved returns once no restore can forget them. They are in force meanwhile.
+func (s *Server) awaitRevocationsSaved(ctx context.Context) error {
+	leader, err := s.placement.Leader(ctx)
+	if err != nil {
+		return err
 	}
+	return leader.AwaitSaved(ctx, revocation.RecordPrefix)
 }
 
 // rolesWithoutSecret cannot read the log. A bare serial number may be of any role.

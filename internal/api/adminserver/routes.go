@@ -108,7 +108,7 @@ func (s *Server) routes() []router.Route {
 		// Certificates.
 		route("GET /api/revoked", readers, atLeader(s.revoked)),
 		route("GET "+admin.EndorsersPath, admins, atLeader(s.endorsers)),
-		route("POST /api/revoke", admins, atLeader(s.durably(s.revoke))),
+		route("POST /api/revoke", admins, atLeader(s.revoke)),
 	}
 	return slices.Concat(own, s.pdWriteRoutes(),
 		pdhttp.Routes(s.router, s.member, s.placement, s.dialer.Identity))

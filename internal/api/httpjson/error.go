@@ -72,7 +72,7 @@ func StatusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, placement.ErrRefused), errors.Is(err, placement.ErrNotBootstrapped):
 		return http.StatusConflict
-	case errors.Is(err, placement.ErrUnreported):
+	case errors.Is(err, placement.ErrUnreported), errors.Is(err, placement.ErrKeepersAway):
 		return http.StatusServiceUnavailable
 	case errors.Is(err, placement.ErrNotLeader), errors.Is(err, member.ErrNotLeader),
 		errors.Is(err, context.DeadlineExceeded):
@@ -85,7 +85,6 @@ func StatusOf(err error) int {
 func WriteError(w http.ResponseWriter, err error) {
 	status := StatusOf(err)
 	_, worded := errors.AsType[*Error](err)
-	worded = worded || errors.Is(err, placement.ErrKeepersAway)
 	if !worded && status == http.StatusBadGateway {
 		err = fmt.Errorf("the leader lost its majority during the call (%w): "+
 			"a change may or may not have been made, so check its effect before you repeat it", err)

@@ -63,6 +63,7 @@ func ListNodes(ctx context.Context, leader *placement.Leader) ([]admin.Node, err
 				Totals:           totals,
 				SilenceIsBound:   !n.Fresh,
 				Retired:          record.Retired,
+				IsRemovalUnsaved: record.IsRemovalUnsaved,
 			})
 		}
 		return nil
@@ -119,6 +120,6 @@ func FromPolicy[Part any](part func(planner.Policy) Part) router.LeaderAnswer {
 		if err != nil {
 			return nil, err
 		}
-		return part(policy), nil
+		return part(policy), leader.Shown(r.Context(), nil)
 	}
 }

@@ -108,6 +108,8 @@ type Node struct {
 	AcceptedCeilingMillis int64
 	// Accuser is a node that has banned it, if it has been heard in this generation all the same.
 	Accuser rangemap.NodeID
+	// IsRemovalUnsaved says that it is removed, but that the roll is not yet known to say so.
+	IsRemovalUnsaved bool
 	// refusal is why another process was last denied the node's ID or address, at refusedAt.
 	refusal   string
 	refusedAt time.Duration
