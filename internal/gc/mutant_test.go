@@ -52,6 +52,8 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 			"h.direct.Oldest(passOnFor).Older(h.relayed.Oldest(passOnFor))", "has not lapsed"},
 		"an attempt to resolve clears a range": {collector, locks,
 			"lock.LockVersion < safePoint", "lock.LockVersion < 0*safePoint", "has passed a lock"},
+		"a pass outlasts its generation": {collector, locks,
+			"c.fence.Generation != generation", "generation == 0", "nil pointer"},
 		"young locks hide old ones": {collector, locks,
 			"len(locks) < locksPerRead", "true", "has passed a lock"},
 		"an undecided lock is rolled back": {collector, "internal/store/kvapi/settle.go",

@@ -14,6 +14,7 @@ const (
 	oldLockKeyField
 	clearanceField
 	resolvesField
+	searchGenerationField
 )
 
 // These fields of the same call say which outcomes of transactions a collection must keep.
@@ -32,6 +33,8 @@ const (
 // LockReport is what a storage node has found in its search for locks below a safe point.
 type LockReport struct {
 	Node, SafePoint uint64
+	// Generation is that of the coordinator which asked for the search, or 0 if that is not told.
+	Generation uint64
 	// Clear are ranges that had no such lock.
 	Clear []Searched
 	// Oldest is the oldest such lock in the ranges that the node leads, or is zero.
@@ -73,6 +76,7 @@ func SetLockReport(request *pdpb.GetGCSafePointRequest, r LockReport) {
 	}
 	extras := field(lockReportField, values...)
 	extras = append(extras, field(needsFromField, r.NeedsFrom)...)
+	extras = append(extras, field(searchGenerationField, r.Generation)...)
 	extras = protowire.AppendTag(extras, oldLockKeyField, protowire.BytesType)
 	request.XXX_unrecognized = protowire.AppendBytes(extras, shortened(r.Oldest.Key))
 }
@@ -91,6 +95,7 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 		Oldest:    OldLock{Range: values[2], StartTS: values[3], Key: shortened(key)},
 	}
 	r.NeedsFrom = single(request.XXX_unrecognized, needsFromField)
+	r.Generation = single(request.XXX_unrecognized, searchGenerationField)
 	for pairs := values[fixed:]; len(pairs) >= 2; pairs = pairs[2:] {
 		r.Clear = append(r.Clear, Searched{Range: pairs[0], Version: pairs[1]})
 	}

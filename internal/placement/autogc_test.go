@@ -138,6 +138,13 @@ func TestANewLeaderWaitsForHoldsAndRepeatsNoSearch(t *testing.T) {
 	if cleared := s.after(0).Cleared; cleared != 0 {
 		t.Errorf("a recovered cluster believes an earlier search, for %d", cleared)
 	}
+	clearance, err = s.leader.ReportLocks(s.ctx, pdext.LockReport{
+		Node: 1, SafePoint: uint64(running), Clear: []pdext.Searched{{Range: 100, Version: 1}},
+		Generation: 1,
+	})
+	if err != nil || clearance.Cleared != 0 {
+		t.Errorf("a finding of an earlier generation counts: %+v, %v", clearance, err)
+	}
 }
 
 func TestAnUpgradedClusterKeepsOldVersionsUntilItHasALifetime(t *testing.T) {

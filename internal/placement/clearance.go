@@ -85,6 +85,9 @@ func (l *Leader) ReportLocks(
 	if err := l.awaitShownSaved(ctx); err != nil {
 		return pdext.Clearance{}, err
 	}
+	if report.Generation != 0 && report.Generation != l.fence.Generation {
+		report = pdext.LockReport{Node: report.Node} // The answer has the node start again.
+	}
 	spans, unmatched, err := l.searchedSpans(trust.CallerFrom(ctx), report)
 	if err != nil {
 		return pdext.Clearance{}, l.Confirmed(ctx, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
@@ -255,6 +256,7 @@ func (s Survey) plan(
 	state.Ceiling = p.Timestamp
 	state.ClockMillis = clockMillis
 	state.IDs = p.ID
+	state.Records = placement.WithPurgeCarried(state.Records, p.Generation)
 	p.State = state
 	if err := s.keepRoll(&p, call); err != nil {
 		return Plan{}, err

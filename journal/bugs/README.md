@@ -68,6 +68,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
 - [old-majority-drops-long-pause](old-majority-drops-long-pause.md): a replaced majority woke from one pause, and gave lower timestamps.
 - [old-majority-drops-pauses](old-majority-drops-pauses.md): a replaced majority forgot its pauses, and gave lower timestamps.
+- [purge-after-recover](purge-after-recover.md): a purge that a recovery had lost came back with an old member, and took routes back.
 - [recover-at-stranger](recover-at-stranger.md): `recover` could ask a member that had never been added, and was refused.
 - [recover-beside-live](recover-beside-live.md): `recover` starts a second group beside a majority that the operator can reach.
 - [recover-leaves-time-behind](recover-leaves-time-behind.md): after `recover`, timestamps ran half a minute behind.
@@ -194,6 +195,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [gc-repeated-commit](gc-repeated-commit.md): a committed transfer was told to run again.
 - [gc-stuck](gc-stuck.md): the search for old versions cannot be stopped, and falls behind.
 - [given-up-turns-stop-hot-key](given-up-turns-stop-hot-key.md): callers that gave up after their second conflict stopped all commits on a key.
+- [lock-search-panics-after-recover](lock-search-panics-after-recover.md): a storage node crashed after a recovery, if it was searching for old locks.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.

@@ -17,6 +17,9 @@ const recentPositions = 16
 // ErrBeforePurge refuses a page from a copy that has yet to apply the last purge.
 var ErrBeforePurge = errors.New("the routes are from before the last purge")
 
+// ErrUnloggedPurge refuses a page that would make a leader forget routes which it answers for.
+var ErrUnloggedPurge = errors.New("the routes are from after a purge that this leader's log lacks")
+
 // Position names the state of one leader's range map after some number of changes.
 type Position struct {
 	Fence leadership.Fence `json:"fence"`
@@ -67,10 +70,18 @@ func (c Coverage) with(p Position, needed Needed) Coverage {
 
 // Purge is an operator's order to forget the routes that overlap [Start, End).
 type Purge struct {
-	// Number counts the cluster's purges. It is 0 if there has been none.
+	// Number rises by one with each purge, and leaps with each generation. It starts at 0.
 	Number uint64 `json:"number"`
 	Start  []byte `json:"start,omitempty"`
 	End    []byte `json:"end,omitempty"`
+	// Renumbers is set by CarriedInto. A copy whose last purge has that number forgets nothing.
+	Renumbers *uint64 `json:"renumbers,omitempty"`
+}
+
+// CarriedInto returns the purge with which a generation begins, if p is the last that its log has.
+// Generations are numbered by the microsecond, so it outranks every purge that the log has lost.
+func (p Purge) CarriedInto(generation uint64) Purge {
+	return Purge{Number: max(generation, p.Number+1), Renumbers: &p.Number}
 }
 
 // Cursor is how far a reader has come in the changes of one Copy. The zero Cursor is the beginning.
@@ -222,6 +233,9 @@ func (c *Copy) learn(head Head, routes []byte, saved bool) error {
 	if head.Purge.Number < c.purge.Number {
 		return ErrBeforePurge
 	}
+	if head.Purge.Number > c.purge.Number && c.leads() {
+		return ErrUnloggedPurge
+	}
 	c.Apply(head.Purge)
 	// Epochs do not order health and sizes, so a follower takes those from the sources that are
 	// likely to be more recent than it is: the leader, and its own file at the start.
@@ -254,6 +268,9 @@ func (c *Copy) Apply(p Purge) {
 	switch {
 	case p.Number <= c.purge.Number:
 		return
+	case p.Renumbers != nil && *p.Renumbers == c.purge.Number:
+		c.purge = p
+		return
 	case p.Number == c.purge.Number+1:
 		c.Map.Forget(p.Start, p.End)
 	default:
@@ -269,4 +286,6 @@ func (c *Copy) Apply(p Purge) {
 }
 
 // NextPurge numbers a purge, for a leader to commit and then apply.
-func (c *Copy) NextPurge(start, end []byte) Purge { return Purge{c.purge.Number + 1, start, end} }
+func (c *Copy) NextPurge(start, end []byte) Purge {
+	return Purge{Number: c.purge.Number + 1, Start: start, End: end}
+}

@@ -76,5 +76,9 @@
 // committed to the log. Every page carries the number of the last purge. A member applies a purge
 // before it imports a page from after it, and refuses pages from before it.
 //
+// A recovery can lose a purge that an absent member has applied. So each generation begins with a
+// purge whose number is above all earlier ones ([Purge.CarriedInto]). A copy that agrees with the
+// log keeps its routes, and any other forgets them all. A leader applies only its own log's purges.
+//
 // journal/route-sync.md has the designs that failed.
 package routesync

@@ -11,9 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -182,6 +186,52 @@ func TestProgressOutlastsASplitButNotAMerge(t *testing.T) {
 	} {
 		if got := inherit(known, []Replica{want.Replica})[0]; got.collectedAt != want.collectedAt {
 			t.Errorf("%q to %q counts as collected at %d", got.Start, got.End, got.collectedAt)
+		}
+	}
+}
+
+// The new generation asks for the same safe point, in its answer to any one of the reports.
+func TestASearchBeginsAgainInANewGeneration(t *testing.T) {
+	const ranges = 3
+	for reportsBefore := 1; reportsBefore <= ranges; reportsBefore++ {
+		_, config := newOneRange(t)
+		var now time.Duration
+		config.Now = func() time.Duration { return now }
+		read := config.Read
+		config.Read = func(
+			ctx context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
+		) error {
+			now += reportInterval
+			return read(ctx, route, use)
+		}
+		config.Replicas = func(context.Context) (led []Replica, _ error) {
+			for id := range uint64(ranges) {
+				route := &kvrpcpb.Context{RegionId: id + 1, RegionEpoch: new(metapb.RegionEpoch)}
+				led = append(led, Replica{Route: route})
+			}
+			return led, nil
+		}
+		var reports, clearAfterwards int
+		config.Report = func(
+			_ context.Context, report pdext.LockReport,
+		) (*pdpb.GetGCSafePointResponse, error) {
+			reports++
+			fence := leadership.Fence{Generation: 1, Term: 1}
+			if reports > reportsBefore {
+				fence.Generation = 2
+			}
+			if report.Generation == 2 {
+				clearAfterwards += len(report.Clear)
+			}
+			answer := &pdpb.GetGCSafePointResponse{Header: new(pdpb.ResponseHeader)}
+			pdext.SetFence(answer.Header, fence)
+			pdext.SetClearance(answer, pdext.Clearance{Searching: safePoint})
+			return answer, nil
+		}
+		c := &lockSearch{Config: config, cleared: new(clearedPoint)}
+		labtest.Must(t, errors.Join(c.pass(t.Context()), c.pass(t.Context())))
+		if clearAfterwards != ranges {
+			t.Errorf("the new generation was told of %d ranges", clearAfterwards)
 		}
 	}
 }

@@ -78,6 +78,7 @@ func (c *lockSearch) pass(ctx context.Context) error {
 		return err
 	}
 	safePoint := c.searching
+	generation := c.fence.Generation
 	var clear []pdext.Searched
 	var oldest pdext.OldLock
 	reportAt := c.Now() + reportInterval
@@ -92,8 +93,11 @@ func (c *lockSearch) pass(ctx context.Context) error {
 			clear = append(clear, id)
 		}
 		if len(clear) == pdext.MaxSearched || c.Now() >= reportAt || ctx.Err() != nil {
-			if err := c.report(ctx, clear); err != nil || c.searching != safePoint {
+			if err := c.report(ctx, clear); err != nil {
 				return err
+			}
+			if c.searching != safePoint || c.fence.Generation != generation {
+				return nil // The search that this pass was for is over.
 			}
 			clear = nil
 			reportAt = c.Now() + reportInterval
@@ -186,7 +190,7 @@ func isSameLock(a, b *kvrpcpb.LockInfo) bool {
 func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
 	answer, err := c.Report(ctx, pdext.LockReport{
 		Node: c.Node, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
-		NeedsFrom: c.own.needsFrom,
+		NeedsFrom: c.own.needsFrom, Generation: c.fence.Generation,
 	})
 	if err != nil {
 		return err

@@ -74,6 +74,14 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 			File: copies, Old: "return ErrBeforePurge", New: "",
 			Says: refusesHonest,
 		},
+		"a leader takes a lost purge": {
+			File: copies, Old: "return ErrUnloggedPurge", New: "",
+			Says: goesBack,
+		},
+		"a lost purge outranks a recovery": {
+			File: copies, Old: "max(generation, p.Number+1)", New: "p.Number",
+			Says: "for ever",
+		},
 		"a missed purge is ignored": {
 			File: copies, Old: "c.Map.Forget(nil, nil)", New: "",
 			Says: refusesHonest,

@@ -1,6 +1,7 @@
 package routesim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -215,6 +216,11 @@ func (w *world) pull(m, from *member) {
 	}
 	delete(m.arriving, from)
 	head, err := m.copy.Import(page)
+	if errors.Is(err, routesync.ErrUnloggedPurge) && m != w.leader {
+		m.term.End() // It can catch up only once it has noticed that it was deposed.
+		m.term = nil
+		head, err = m.copy.Import(page)
+	}
 	if err != nil {
 		w.reached["a page from before a purge"]++
 		return
