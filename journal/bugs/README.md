@@ -25,6 +25,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [removal-as-disk-fills](removal-as-disk-fills.md): removing a member that is down, just as another's disk fills, stops the group.
 - [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
 - [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
+- [running-members-exit-after-64-lists](running-members-exit-after-64-lists.md): members that had kept their `--peers` all exited after 64 further lists.
 - [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.
 - [slow-clock-stops-timestamps](slow-clock-stops-timestamps.md): one slow wall clock turned a pause into a lasting stop.
 - [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.

@@ -150,6 +150,8 @@ type Node struct {
 	// listUnknownSince is when the member, though caught up, first did not find its --peers in the
 	// log. It is zero at all other times.
 	listUnknownSince time.Duration
+	// isListAccepted says that it has found it there.
+	isListAccepted bool
 	// firstRefused and lastRefused are the ends of the latest unbroken series of messages in which
 	// a leader has told this member to stop.
 	firstRefused, lastRefused time.Duration

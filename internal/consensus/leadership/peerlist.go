@@ -21,16 +21,18 @@ func checkList(list string, state State) error {
 // knowsList accepts a --peers that the group has had, and also the one that it will have once the
 // member that is being replaced has gone.
 func (s State) knowsList(list string) bool {
-	if slices.Contains(s.Lists, list) {
-		return true
-	}
+	return slices.Contains(s.rememberedLists(), list) ||
+		slices.Contains(s.listsAfterReplacement(), list)
+}
+
+func (s State) listsAfterReplacement() (lists []string) {
 	for i := range s.Members {
 		without := slices.Delete(slices.Clone(s.Members), i, i+1)
-		if len(without) >= 3 && without.String() == list {
-			return true
+		if len(without) >= 3 {
+			lists = append(lists, without.String())
 		}
 	}
-	return false
+	return lists
 }
 
 // checkAddrs refuses a --peers that no later change of members can explain, since a name keeps its
@@ -55,11 +57,12 @@ func errListsDisagree(list string, state State) error {
 
 // checkPeersFlag stops a member that has caught up with a leader, and still finds no trace of its
 // --peers in the log. It waits for two leases first, because that leader may have been deposed, and
-// so not know of the latest changes of members.
+// so not know of the latest changes of members. A list that has passed is not checked again.
 func (n *Node) checkPeersFlag() {
 	caughtUp := n.raft != nil && n.state.IndexTerm == n.hardState.Term &&
 		(n.leads() || n.leaderPeer() != nil)
-	if !caughtUp || n.state.knowsList(n.list) {
+	n.isListAccepted = n.isListAccepted || (caughtUp && n.state.knowsList(n.list))
+	if !caughtUp || n.isListAccepted {
 		n.listUnknownSince = 0
 		return
 	}
@@ -95,7 +98,7 @@ func (n *Node) outgrownBy(voters int) (outgrown Members) {
 			isShort := doubled < voters && doubled >= n.peerCount(m) && listNames(list, m)
 			return isShort && (n.mayHaveOlderMembers() || n.state.lacksOneOf(list))
 		}
-		if slices.ContainsFunc(n.state.Lists, isTooShortFor) {
+		if slices.ContainsFunc(n.state.rememberedLists(), isTooShortFor) {
 			outgrown = append(outgrown, m)
 		}
 	}
