@@ -107,6 +107,15 @@ type ProbeReply struct {
 	Run uint64
 	// Node is zero while the process holds no incarnation.
 	Node uint64
+	// Cluster is that node's. Earlier releases end their reply before it.
+	Cluster uint64
+}
+
+// MayBe says whether the process may be a node of a cluster. Every cluster numbers its nodes from
+// 1, but one that is not named could be any.
+func (r ProbeReply) MayBe(cluster, node uint64) bool {
+	isForeign := r.Cluster != 0 && cluster != 0 && r.Cluster != cluster
+	return r.Node == node && !isForeign
 }
 
 // AnswerProbe serves a connection that began with ProbeMagic.
@@ -117,7 +126,7 @@ func AnswerProbe(conn net.Conn, self ProbeReply) {
 }
 
 // Probe finds out which process answers at an address, if any.
-func Probe(ctx context.Context, dialer port.Dialer, addr string) (found ProbeReply) {
+func Probe(ctx context.Context, dialer port.Dialer, addr string) ProbeReply {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	conn, err := dialer.Dial(ctx, addr)
@@ -126,11 +135,14 @@ func Probe(ctx context.Context, dialer port.Dialer, addr string) (found ProbeRep
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_, err = io.WriteString(conn, ProbeMagic)
+	var process struct{ Run, Node uint64 }
 	if err == nil {
-		err = binary.Read(conn, binary.BigEndian, &found)
+		err = binary.Read(conn, binary.BigEndian, &process)
 	}
 	if err != nil {
 		return ProbeReply{}
 	}
+	found := ProbeReply{Run: process.Run, Node: process.Node}
+	_ = binary.Read(conn, binary.BigEndian, &found.Cluster) // If this fails, it stays unknown.
 	return found
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -18,7 +19,38 @@ const (
 	refusalLevel = 2
 	// refusalMemory is how long `meridian status` tells of a refused gateway.
 	refusalMemory = 5 * time.Minute
+	// admissionKey repeats the setting admit_client_go until an upgrade is finalized, because
+	// release 0.1.1 rewrites the policy's record without it.
+	admissionKey = recordPrefix + "admit-client-go"
 )
+
+// policyRecords returns what to commit for a policy.
+func (l *Leader) policyRecords(policy planner.Policy) map[string]any {
+	records := map[string]any{policyKey: policy}
+	if l.FormatLevel() < refusalLevel {
+		records[admissionKey] = policy.Settings.AdmitClientGo
+	}
+	return records
+}
+
+// loadAdmission gives a policy back the setting that a rollback has dropped.
+func (l *Leader) loadAdmission(records map[string][]byte, policy *planner.Policy) error {
+	if l.FormatLevel() >= refusalLevel || policy.Settings.AdmitClientGo {
+		return nil
+	}
+	return decodeRecord(records, admissionKey, &policy.Settings.AdmitClientGo)
+}
+
+// keepAdmission puts that setting into the policy's record, which alone counts after finalizing.
+// The caller holds recordsMu.
+func (l *Leader) keepAdmission() error {
+	var policy planner.Policy
+	l.ranges.besideLookups(func(*rangemap.Map) { policy = l.planner.Policy() })
+	if !policy.Settings.AdmitClientGo {
+		return nil
+	}
+	return l.commit(l.policyRecords(policy))
+}
 
 // NodesRefuseClientGo is what the storage nodes are told at each heartbeat.
 func (l *Leader) NodesRefuseClientGo() (refuse bool, _ error) {
@@ -40,13 +72,11 @@ func (l *Leader) RefusesClientGo() (bool, error) {
 	return !hasStockNodes, err
 }
 
-// hasStockNodes says whether any storage node speaks only PD's protocol, as TiKV does. Those are
-// known by having no incarnations.
+// hasStockNodes says whether any storage node speaks only PD's protocol, as TiKV does.
 func (l *Leader) hasStockNodes() (found bool, _ error) {
 	err := l.besideLookups(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
-			isStock := node.Record.Incarnations.Incarnation.Run == 0
-			found = found || (isStock && !node.Record.Gone())
+			found = found || (node.Record.IsStock() && !node.Record.Gone())
 		}
 		return nil
 	})

@@ -22,10 +22,13 @@ import (
 // none of this applies to a node that has never had an incarnation.
 
 const (
-	// announcementWait is how long finalizing waits for a node's heartbeat, which a leader that has
-	// just been elected has yet to get. Nodes send two a second.
+	// announcementWait is how long finalizing waits for a node's heartbeat. Nodes send two a
+	// second.
 	announcementWait = 5 * time.Second
 	announcementPoll = 100 * time.Millisecond
+	// announcementLife is how long before the command a heartbeat may have come. An older one may
+	// be from a process that has been stopped, to be rolled back.
+	announcementLife = 250 * time.Millisecond
 )
 
 // FormatLevel is the active format level, as applied here. It never falls within a generation.
@@ -55,6 +58,7 @@ func (l *Leader) takeFormatLevel(
 		}
 		if run == node.Record.Incarnations.Incarnation.Run {
 			node.MaxFormatLevel = maxLevel
+			node.AnnouncedAt = l.now()
 			node.Leftovers = leftovers
 		}
 		return l.checkReadsActiveLevel(id, maxLevel)
@@ -64,9 +68,10 @@ func (l *Leader) takeFormatLevel(
 // FinalizeUpgrade raises the format level to the newest that this release reads. It fails unless
 // every member and every storage node has said that it reads that level.
 func (l *Leader) FinalizeUpgrade(ctx context.Context) error {
+	heardSince := l.now() - announcementLife
 	deadline := l.now() + announcementWait
 	for {
-		err := l.raiseFormatLevel(ctx)
+		err := l.raiseFormatLevel(ctx, heardSince)
 		mayBeHeardSoon := errors.Is(err, registry.ErrUnannounced) && l.now() < deadline
 		if !mayBeHeardSoon || !machine.Sleep(ctx, announcementPoll) {
 			return err
@@ -77,17 +82,20 @@ func (l *Leader) FinalizeUpgrade(ctx context.Context) error {
 // raiseFormatLevel holds recordsMu until the level has risen or the term has ended. So a node that
 // is rolled back meanwhile registers either before the check, which then fails, or after the rise,
 // which refuses it.
-func (l *Leader) raiseFormatLevel(ctx context.Context) error {
+func (l *Leader) raiseFormatLevel(ctx context.Context, heardSince time.Duration) error {
 	return l.change(ctx, func() error {
 		err := l.withMap(func(*rangemap.Map) error {
 			if l.FormatLevel() == version.MaxFormatLevel {
 				return nil // Only the members can tell whether some of them read a newer level.
 			}
-			if err := l.nodes.CheckAllRead(version.MaxFormatLevel); err != nil {
+			if err := l.nodes.CheckAllRead(version.MaxFormatLevel, heardSince); err != nil {
 				return err
 			}
 			return l.nodes.CheckNoLeftovers()
 		})
+		if err == nil {
+			err = l.keepAdmission()
+		}
 		if err != nil {
 			return err
 		}

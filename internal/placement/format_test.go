@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
@@ -160,5 +162,44 @@ func TestAPolicyForZonesWaitsForFinalizing(t *testing.T) {
 	g.unfinalized.Store(false)
 	if err := change(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestFinalizingIsRefusedBesideANodeThatHasStopped(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	a := g.members[0]
+	grant, _ := a.startProcess(store(7))
+	_, refusal := a.heartbeatReading(grant.Incarnation, version.MaxFormatLevel)
+	want(t, "the last heartbeat's refusal", refusal, nil)
+	g.skipped.Add(int64(time.Second))
+	err := a.leader().FinalizeUpgrade(g.ctx)
+	if err == nil || !strings.Contains(err.Error(), "has not heard storage node 7") {
+		t.Errorf("finalizing ends with: %v", err)
+	}
+}
+
+func TestTheAdmissionOfClientGoOutlastsARollback(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	a := g.members[0]
+	labtest.Must(t, a.leader().ChangePolicy(g.ctx, func(p *planner.Policy) error {
+		p.Settings.AdmitClientGo = true
+		return nil
+	}))
+	rewritten, err := json.Marshal(planner.DefaultPolicy()) // So release 0.1.1 leaves it.
+	labtest.Must(t, err)
+	labtest.Must(t, a.Term().Commit(g.ctx, map[string][]byte{"placement/policy": rewritten}))
+	a.lead()
+	labtest.Must(t, a.leader().FinalizeUpgrade(g.ctx))
+	a.lead()
+	if refuse, err := a.leader().NodesRefuseClientGo(); refuse || err != nil {
+		t.Errorf("client-go is no longer admitted (%v)", err)
 	}
 }

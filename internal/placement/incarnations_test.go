@@ -221,3 +221,18 @@ func TestNodeThatMovedAwayCanGoBackToItsAddress(t *testing.T) {
 	g.listeners.Delete("node-elsewhere:1")
 	want(t, "going back", a.startAtItsAddress(store(3)), nil)
 }
+
+func TestAnotherClustersNodeAtTheOldAddressHoldsNoStartUp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newGroup(t).members[0]
+	a.startProcess(store(1))
+	moved := &metapb.Store{Id: 1, Address: "node-elsewhere:1"}
+	for _, cluster := range []uint64{0, clusterID, clusterID + 1} {
+		a.listeners.Store(store(1).Address, pdext.ProbeReply{Run: 9, Node: 1, Cluster: cluster})
+		if refusal := a.startAtItsAddress(moved); (refusal == nil) != (cluster == clusterID+1) {
+			t.Errorf("beside a node of cluster %d, the start ends with: %v", cluster, refusal)
+		}
+	}
+}

@@ -29,7 +29,8 @@ func (l *Leader) startMaintenance(
 		check = nil
 	}
 	deadline := l.uptime.after(lasting)
-	return l.editNodes(ctx, ids, func(r *registry.Record) { r.SetMaintenance(deadline) }, check)
+	begin := func(r *registry.Record) { r.SetMaintenance(deadline, lasting) }
+	return l.editNodes(ctx, ids, begin, check)
 }
 
 func (l *Leader) countReplicasOn(ids []rangemap.NodeID) (replicas int) {

@@ -58,6 +58,9 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	if err := decodeRecord(records, policyKey, &policy); err != nil {
 		return err
 	}
+	if err := l.loadAdmission(records, &policy); err != nil {
+		return err
+	}
 	if err := policy.Rules.Validate(); err != nil {
 		return fmt.Errorf(
 			"cannot use the record %s (%v): run the version of meridian that wrote it",

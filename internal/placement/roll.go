@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -104,6 +105,23 @@ type rolledNode struct {
 	Corroborates    bool   `json:"corroborates,omitempty"`
 	Retired         bool   `json:"retired,omitempty"`
 	IsCommonWitness bool   `json:"common_witness,omitempty"`
+	// MaintenanceTimes is nil in an earlier release's roll, which says nothing of maintenance.
+	MaintenanceTimes *maintenanceTimes `json:"maintenance_times,omitempty"`
+}
+
+// maintenanceTimes is as in registry.Record, and so zero for a node that is not in maintenance.
+type maintenanceTimes struct {
+	Deadline time.Duration `json:"deadline_ns,omitempty"`
+	Lasting  time.Duration `json:"lasting_ns,omitempty"`
+}
+
+// applyTo is for a record of an older log, which has an uptime of its own. Nothing shows how much
+// has passed of a maintenance that this log lacks, so that begins anew.
+func (t maintenanceTimes) applyTo(record *registry.Record, uptime time.Duration) {
+	if t.Lasting != 0 && t.Deadline != record.MaintenanceDeadline {
+		t.Deadline = deadlineAfter(uptime, t.Lasting)
+	}
+	record.SetMaintenance(t.Deadline, t.Lasting)
 }
 
 func isRolledWhole(key string) bool {
@@ -135,8 +153,8 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 	rolled := rolledNode{
 		record.NodeRecord, record.Holder, record.Corroborates, record.Retired,
 		record.IsCommonWitness,
+		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
-	rolled.Maintenance = false         // Its deadline is on a clock that only the log has.
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
 	if r.nodes == nil {
 		r.nodes = map[string]*readNode{}
@@ -215,6 +233,10 @@ func exclusionsDigest(c roll.Contents) string {
 func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 	changed := map[string][]byte{}
 	maps.Copy(changed, records)
+	var uptime time.Duration
+	if err := decodeRecord(records, uptimeKey, &uptime); err != nil {
+		return nil, err
+	}
 	for key, encoded := range rolled {
 		if !strings.HasPrefix(key, registry.KeyPrefix) {
 			changed[key] = encoded
@@ -233,6 +255,9 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.Corroborates = later.Corroborates
 		record.Retired = later.Retired
 		record.IsCommonWitness = later.IsCommonWitness
+		if later.MaintenanceTimes != nil {
+			later.MaintenanceTimes.applyTo(&record, uptime)
+		}
 		changed[key], _ = json.Marshal(record) // A record always encodes.
 	}
 	return changed, nil

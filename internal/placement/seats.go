@@ -81,7 +81,7 @@ func (l *Leader) loadSeats(records map[string][]byte) error {
 }
 
 func (l *Leader) hasSeats(node *registry.Node) bool {
-	return node != nil && node.Record.Incarnations.Incarnation.Run != 0 &&
+	return node != nil && !node.Record.IsStock() &&
 		node.Record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
 }
 

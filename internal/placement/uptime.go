@@ -46,9 +46,13 @@ func (u *uptime) tick() {
 	u.tickedAt = now
 }
 
-// after returns the deadline that is lasting from now. It saturates at about 292 years.
+// after returns the deadline that is lasting from now.
 func (u *uptime) after(lasting time.Duration) time.Duration {
-	now := u.now()
+	return deadlineAfter(u.now(), lasting)
+}
+
+// deadlineAfter saturates at about 292 years.
+func deadlineAfter(now, lasting time.Duration) time.Duration {
 	return now + min(lasting, math.MaxInt64-now)
 }
 

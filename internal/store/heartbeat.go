@@ -217,8 +217,8 @@ func (s *session) takeReply(
 	return nil
 }
 
-// correctRecord registers again if a restore or a recovery has brought back an earlier address or
-// other labels, which heartbeats do not carry. It comes before the generation's first heartbeat:
+// correctRecord registers again if a restore or a recovery has brought back an earlier address,
+// incarnation or labels, which no heartbeat mends. It comes before the generation's first one:
 // two nodes that had each other's addresses could not swap them once both had been heard. A retired
 // node always registers, since the new generation may have forgotten to drain it.
 func (s *session) correctRecord(ctx context.Context) error {
@@ -233,10 +233,12 @@ func (s *session) correctRecord(ctx context.Context) error {
 	case errors.Is(err, coord.ErrRefused) || errors.Is(err, coord.ErrNotBootstrapped):
 		// There is no record, and the heartbeat sees to that.
 		return nil
-	case err == nil && listed != nil && !isGone(listed) &&
-		(p.Retired || !describesAlike(listed, own)):
-		// A process that has been superseded would be refused for ever, and not learn why.
+	case err == nil && listed != nil && !isGone(listed):
 		holding := pdext.HoldingIn(answer.XXX_unrecognized)
+		if !p.Retired && describesAlike(listed, own) && holding.Incarnation == p.history.Current {
+			break
+		}
+		// A process that has been superseded would be refused for ever, and not learn why.
 		if err := p.checkHolding(holding, p.toldCoordinator.Load()); err != nil {
 			return err
 		}

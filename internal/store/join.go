@@ -106,7 +106,7 @@ func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk,
 		if err := s.checkWithCoordinator(ctx, c, st); err != nil {
 			return err
 		}
-		if err := s.checkNotRunning(ctx, nodes, who.Node); err != nil {
+		if err := s.checkNotRunning(ctx, nodes, who.Cluster, who.Node); err != nil {
 			return err
 		}
 	} else if st.last.Run == 0 {

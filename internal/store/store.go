@@ -203,7 +203,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node})
+	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node, Cluster: st.who.Cluster})
 	s.coordinator.Joined.Store(st.who.Cluster)
 	n := newNode(s.Config, s.coordinator, st.who, d)
 	n.kv = s.kv

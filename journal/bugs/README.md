@@ -81,12 +81,15 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
 - [restore-floor](restore-floor.md): timestamps go back across a restore under slow wall clocks.
 - [restore-forgets-removal](restore-forgets-removal.md): a restore took back a node whose removal had been confirmed.
+- [restore-forgets-restarts](restore-forgets-restarts.md): after a restore, a node that had restarted since the backup counted as not answering.
 - [restore-forgets-revocation](restore-forgets-revocation.md): a restore forgot a revocation that had been confirmed.
 - [restore-lead-adds-up](restore-lead-adds-up.md): restores in quick succession made timestamps go back, with every clock right.
 - [restore-old-address](restore-old-address.md): after a restore, a running node kept the address and labels of the backup.
 - [restore-reused-address](restore-reused-address.md): after a restore, a node at a retired node's address is refused.
+- [restore-revives-maintenance](restore-revives-maintenance.md): a restore brought back a maintenance that had ended.
 - [restore-revocations](restore-revocations.md): a restore lets a certificate back in that was revoked after the backup.
 - [restore-slow-clocks](restore-slow-clocks.md): timestamps go back if every machine has a slow clock at a restore.
+- [restored-node-stops-gc](restored-node-stops-gc.md): a dead node that was newer than the backup passed for TiKV, and stopped garbage collection.
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
 - [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.
@@ -129,6 +132,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [displaced-notary](displaced-notary.md): an old disk at its notary's address was accepted, and served old data.
 - [fifth-voter](fifth-voter.md): an old disk does not ask a learner that has become the fifth voter.
+- [foreign-node-blocks-restart](foreign-node-blocks-restart.md): a storage node could not start while another cluster's node had its old address.
 - [forgotten-attestation](forgotten-attestation.md): a storage node that is killed forgets that a peer has just verified its disk.
 - [fourth-voter](fourth-voter.md): a write beside a promotion was on only two disks of four.
 - [killed-while-starting](killed-while-starting.md): a node that was killed as it started then waited for a dead peer.
@@ -295,6 +299,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [refusals-retried](refusals-retried.md): `client-go` repeated some refused requests for 40 s.
 - [relay-only-reads](relay-only-reads.md): `txnkv` behind a relay worked for two minutes, and then its reads failed.
 - [reverse-scan-first-range](reverse-scan-first-range.md): a reverse scan of `client-go` fails if its range is just then merged into the first.
+- [rollback-drops-admission](rollback-drops-admission.md): a rollback to 0.1.1 dropped `admit_client_go`.
 - [snapshot-keeps-outcomes](snapshot-keeps-outcomes.md): a snapshot of `txnkv` that is moved back can read half a transaction.
 - [stock-forgets-relays](stock-forgets-relays.md): a stock client that reaches no member forgets its other relays.
 - [stock-old-timestamp](stock-old-timestamp.md): PD's client can return an old timestamp, or 0.
@@ -375,6 +380,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
 - [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
 - [failed-log-write-passes-for-audit](failed-log-write-passes-for-audit.md): actions ran without an audit line once writes to the log failed.
+- [finalize-beside-dead-node](finalize-beside-dead-node.md): `upgrade finalize` succeeded while a storage node was down.
 - [foreign-cluster-advice](foreign-cluster-advice.md): after a mistaken `init`, every node advised discarding its data.
 - [fractional-budget-lifts-limit](fractional-budget-lifts-limit.md): a copy budget of 0.5 was stored as "no limit".
 - [full-port-does-not-tell-grpc-callers](full-port-does-not-tell-grpc-callers.md): a full port told gRPC callers "frame too large".

@@ -255,5 +255,6 @@ func (t *Table) Registered(j Joiner) (incarnation.Grant, error) {
 	}
 	node.grantedAt = t.Now()
 	node.MaxFormatLevel = j.MaxFormatLevel
+	node.AnnouncedAt = t.Now()
 	return node.Record.Incarnations.Grant, nil
 }

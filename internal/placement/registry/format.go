@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -15,17 +16,20 @@ const maxNamedNodes = 10
 // ErrUnannounced is a refusal that a later heartbeat may end.
 var ErrUnannounced = fmt.Errorf("%w: the leader has not heard", errRefused)
 
-// CheckAllRead fails unless every node that may still run has said that it reads a level.
-func (t Nodes) CheckAllRead(level int) error {
+// CheckAllRead fails unless every node that may still run has said, since some time, that it reads
+// a level.
+func (t Nodes) CheckAllRead(level int, since time.Duration) error {
 	var silent, behind []rangemap.NodeID
 	for id, node := range t {
 		switch {
-		case node.Record.Gone() || node.Record.Incarnations.Incarnation.Run == 0:
+		case node.Record.Gone() || node.Record.IsStock():
 			// It is TiKV, or it must register before it can run again.
 		case node.MaxFormatLevel == 0:
 			silent = append(silent, id)
 		case node.MaxFormatLevel < level:
 			behind = append(behind, id)
+		case node.AnnouncedAt < since || node.Record.Incarnations.End != 0:
+			silent = append(silent, id)
 		}
 	}
 	if len(behind) > 0 {

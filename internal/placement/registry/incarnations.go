@@ -60,7 +60,9 @@ func (t *Table) PlanProbes(j Joiner) (found Probes, recorded string, contested b
 func (r Record) mayBeRunning(j Joiner) bool {
 	incumbent := r.Incarnations.Incarnation.Run
 	rival := j.Claim.AsksForGrant() && incumbent != j.Claim.Incarnation.Run
-	return rival && incumbent != 0 && r.Incarnations.End == 0
+	// A record that comes from the roll names no process, but one may run at its address.
+	mayHaveIncumbent := incumbent != 0 || (!r.IsStock() && r.Addr != j.Addr)
+	return rival && mayHaveIncumbent && r.Incarnations.End == 0
 }
 
 // applyIncarnationClaim updates a node's record for j, which either asks for a new incarnation or
@@ -106,7 +108,7 @@ func (t *Table) incumbentAnswers(
 	case found.AtRecorded.Run == j.Claim.Incarnation.Run:
 		return false // The new process has the incumbent's port, as after any restart.
 	}
-	return found.AtRecorded.Node == uint64(j.ID) || t.heardLately(m, j.ID)
+	return found.AtRecorded.MayBe(t.Cluster, uint64(j.ID)) || t.heardLately(m, j.ID)
 }
 
 // heardLately says whether a node has sent a heartbeat, or has registered, within AliveWithin.

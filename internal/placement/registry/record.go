@@ -30,6 +30,8 @@ type Record struct {
 	OtherAddrs OtherAddrs `json:"other_addrs,omitzero"`
 	// MaintenanceDeadline is a value of the cluster's uptime. See placement/uptime.go.
 	MaintenanceDeadline time.Duration `json:"maintenance_deadline_ns,omitempty"`
+	// MaintenanceLasting is for how long that deadline was set.
+	MaintenanceLasting time.Duration `json:"maintenance_lasting_ns,omitempty"`
 	// Corroborates says that the node answers questions about other nodes' reports.
 	Corroborates bool `json:"corroborates,omitempty"`
 	// Holder names the one certificate that may speak for the node. Once set, it never changes.
@@ -73,6 +75,10 @@ type OtherAddrs struct {
 	Peer   string `json:"peer,omitempty"`
 }
 
+// IsStock says that the node speaks only PD's protocol, as TiKV does. A missing incarnation does
+// not show that alone, since a record that comes from the roll has none.
+func (r Record) IsStock() bool { return r.Incarnations.Incarnation.Run == 0 && !r.Corroborates }
+
 // ShrinkIfRemoved drops labels that only release 0.1.0 allowed, since a record is kept for ever.
 func (r *Record) ShrinkIfRemoved() {
 	if r.State == rangemap.Removed && encodedBytes(r.Labels) > maxDescriptionBytes {
@@ -81,9 +87,10 @@ func (r *Record) ShrinkIfRemoved() {
 }
 
 // SetMaintenance begins maintenance, or ends it if the deadline is 0.
-func (r *Record) SetMaintenance(deadline time.Duration) {
+func (r *Record) SetMaintenance(deadline, lasting time.Duration) {
 	r.Maintenance = deadline != 0
 	r.MaintenanceDeadline = deadline
+	r.MaintenanceLasting = lasting
 }
 
 // Standing is how far a node may still take part. The package comment has the ways between them.

@@ -34,6 +34,7 @@ type Log interface {
 // Config is what a Table needs of the leader's term.
 type Config struct {
 	Log        Log
+	Cluster    uint64
 	Generation uint64
 	// BeganFromRoll says that the generation knows of every rebuild, and so needs no witnesses.
 	BeganFromRoll bool
@@ -96,6 +97,8 @@ type Node struct {
 	KeepsNoLists bool
 	// MaxFormatLevel is the newest level that its process reads, or 0 if this leader has not heard.
 	MaxFormatLevel int
+	// AnnouncedAt is when it last said so, by Config.Now.
+	AnnouncedAt time.Duration
 	// Leftovers is from the last heartbeat that this leader has had.
 	Leftovers pdext.Leftovers
 	// NeedsOutcomesFrom is the last pdext.LockReport.NeedsFrom that this leader has had, or 0.
