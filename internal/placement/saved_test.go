@@ -94,11 +94,17 @@ func (j *savedJudge) pause(isPaused bool) {
 }
 
 func (j *savedJudge) giveUp(id rangemap.NodeID) {
-	_, err := j.leader.GiveUp(j.ctx, nil, id)
+	mayReturn, err := j.leader.GiveUp(j.ctx, nil, id)
+	if len(mayReturn) > 0 {
+		var kept registry.Record
+		j.recovered(registry.Key(id), &kept)
+		j.told("a removal", err, kept.Gone(), "a recovery")
+		return
+	}
 	if errors.Is(err, placement.ErrRemoved) {
 		err = nil
 	}
-	j.told("a removal", err, j.restored(id).Gone(), "a restore")
+	j.told("a removal", err, j.restored(id).GoneForGood(), "a restore")
 }
 
 func (j *savedJudge) drain(id rangemap.NodeID) {

@@ -14,6 +14,9 @@ confirmed in the same way, and the removal that ends a drain waited for nothing.
 It is confirmed once a settled roll has it. So is the refusal that says that a node has been removed already. The
 list of nodes marks a removal that the roll lacks, and `meridian drain` waits for that mark to go.
 
+**What failed.** At first the command also waited for the roll when it left the nodes free to return. An existing test
+does that with every keeper stopped, and never got an answer. Such a removal shuts nobody out, so it waits as before.
+
 **Cost.** Each such command waits for one roll. With over half of the keepers still away, it exits with 3 after 30 s.
 
 **Tests.** `TestWhateverWasToldSurvivesEachRecoveryThatClaimsToKeepIt` in `internal/placement`, and

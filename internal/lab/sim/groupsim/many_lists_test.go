@@ -14,6 +14,7 @@ func TestMembersKeepTheirPeersThroughAnyNumberOfLaterLists(t *testing.T) {
 		a, b, c := s.three()
 		s.growToFive(a)
 		s.restartWithAllPeers(c)
+		addr := s.addMember().listed().Addr // Nothing is ever started there.
 		change := func(do func(*leadership.Node, leadership.Time) error) {
 			s.Leader().Do(func(n *leadership.Node, now leadership.Time) {
 				if err := do(n, now); err != nil {
@@ -25,7 +26,7 @@ func TestMembersKeepTheirPeersThroughAnyNumberOfLaterLists(t *testing.T) {
 		for i := range 70 {
 			spare := fmt.Sprint("spare", i)
 			change(func(n *leadership.Node, now leadership.Time) error {
-				return n.AddMember(now, 0, spare, spare+":1")
+				return n.AddMember(now, 0, spare, addr)
 			})
 			change(func(n *leadership.Node, now leadership.Time) error {
 				return n.RemoveMember(now, 0, spare)
