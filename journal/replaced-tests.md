@@ -1103,6 +1103,12 @@ the horizon, and exactly 3 s ahead when the wait ends. That fixes the wait at 37
 Seed 71003318 of `TestHardStorms` failed so, with a step back of 15 s. The call now passes the node's own last time. That seed's trace is unchanged until its faults end, and no limit has changed.
 A second reading, by a model that did not write the change, found it as strict: the call reads the same log, and no check has changed.
 
+## A revocation that no keeper can save
+
+`TestARevokedStorageNodeIsNotCalled` revokes the only storage node, and required that command to succeed. That node is the only keeper. If it is cut
+off before it has stored the next roll, a restore would forget the revocation ([restore-forgets-revocation](bugs/restore-forgets-revocation.md)). The test now also
+accepts the answer that it is in force, but not saved. Its check that the client stops calling the node is unchanged.
+
 ## The probe's stale view
 
 `TestALeaderThatTrustsAStaleViewIsCaught` failed twice in its setup, with 1,500 of 3,000 ranges reported. Its mutant is meant to let half of the ranges report only to their first leader.

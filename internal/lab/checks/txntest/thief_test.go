@@ -155,8 +155,12 @@ func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
 		return err
 	}))
 	labtest.Must(t, db.Put(t.Context(), []byte("a"), nil))
-	labtest.Must(t, second(operate(t, c,
-		"cert", "revoke", "--role", "store", "--name", c.Stores[0].Name, "--yes")))
+	// That is the only keeper of the roll, and it may be cut off before it has stored this.
+	_, err := operate(t, c,
+		"cert", "revoke", "--role", "store", "--name", c.Stores[0].Name, "--yes")
+	if err != nil && !strings.Contains(err.Error(), "are in force, but") {
+		t.Fatalf("the revocation ends with: %v", err)
+	}
 	labtest.Await(t, func() error {
 		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
