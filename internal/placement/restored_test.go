@@ -29,7 +29,11 @@ func TestARestoreKeepsJustTheMaintenanceThatWasUnderWay(t *testing.T) {
 		return
 	}
 	a := newGroup(t).members[0]
-	const ended, lasting, begun = 4, 5, 6
+	const (
+		ended = 4 + iota
+		lasting
+		begun
+	)
 	fresh := report(100, "", "", 1, 2)
 	fresh.Header = knowing(1)
 	a.tell(fresh)

@@ -125,7 +125,11 @@ func TestWhateverWasToldSurvivesEachRecoveryThatClaimsToKeepIt(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	const steps, stepsForEachNode, firstSpare = 240, 20, 10
+	const (
+		steps            = 240
+		stepsForEachNode = 20
+		firstSpare       = 10
+	)
 	j := &savedJudge{gcScene: newGCScene(newGroup(t)), judged: map[string]int{}}
 	for id := uint64(firstSpare); id < firstSpare+steps/stepsForEachNode; id++ {
 		spare := store(id)
