@@ -1116,3 +1116,14 @@ But it stopped them once they had been vouched for in a digest, so a node whose 
 A second reader, a model, found it as strict. An election during the first reports could still stall it.
 
 The same reader found the new judge of `sites-leaders` as strict on voters, but it does not prove that its scan has covered every range.
+
+## Tests that skipped themselves
+
+| test | what changed |
+|---|---|
+| `TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup`, `TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback` | They never ran in CI. They now build 92fad4cc from the history. `TestTheUpgradeFromLevel1AndARestoreOfItsBackup` and `TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback` take the same steps from 0.1.1. |
+| `TestTheDisksAndBackupsOfEachReleaseOpenWhole` | It runs in CI, for all three releases. |
+| `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion` | It always uses the real 0.1.1, and no longer an edited build that imitates it. |
+| `TestAReadIsPassedOnByANodeThatHasLostTheCoordinator` | After an election it plays its scene again, where it skipped itself. |
+| `TestTwoMembersServeDespiteASlowDiskAndLoss` | It fails, like any marked test, once its seed no longer shows the bug. |
+| `TestADirectoryOfAnotherFormatIsRefused` | It starts a node on real files, and also requires that none changes. |

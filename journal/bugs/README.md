@@ -28,6 +28,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [running-members-exit-after-64-lists](running-members-exit-after-64-lists.md): members that had kept their `--peers` all exited after 64 further lists.
 - [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.
 - [slow-clock-stops-timestamps](slow-clock-stops-timestamps.md): one slow wall clock turned a pause into a lasting stop.
+- [slow-disks-never-elect](slow-disks-never-elect.md): with slow disks, a short pause leaves running members without a leader for a minute.
 - [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.
 - [unapplied-demotion](unapplied-demotion.md): a deposed leader passed the quorum check.
 - [vote-back](vote-back.md): a member that was paused stays without its vote for up to a minute.
@@ -44,10 +45,14 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [overwritten-roll](overwritten-roll.md): members on old disks replaced the keepers' roll.
 - [pause-hides-rollback](pause-hides-rollback.md): two kinds of pause hid a member that was put back.
 - [put-back-earlier-process](put-back-earlier-process.md): a follower panics if it is put back to before its last restart.
+- [put-back-never-exits](put-back-never-exits.md): a process whose VM was put back never exits if its log is blocked.
 - [put-back-successors-clock](put-back-successors-clock.md): a voter that is put back takes the successor's time, and supports the deposed leader.
 - [put-back-unchecked](put-back-unchecked.md): a lying relay, or a paused leader, lets a leader that was put back give old timestamps.
 - [put-back-voter](put-back-voter.md): a voter that is put back forgets what happened during another member's short cut.
 - [rare-rollbacks](rare-rollbacks.md): a voter that was put back elected a leader that lacked commits.
+- [reboot-beside-cut-link](reboot-beside-cut-link.md): a rebooted member gets no vote while its link to the leader is cut.
+- [reboot-beside-full-disk](reboot-beside-full-disk.md): a reboot beside a member with a full disk stops the group until an operator acts.
+- [regroup-beside-cut-link](regroup-beside-cut-link.md): after a power cut, one cut link keeps three running members from electing a leader.
 - [restart-hides-terms](restart-hides-terms.md): a member that is put back with its memory, and then restarted, lets a fence repeat.
 - [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
 - [two-old-while-growing](two-old-while-growing.md): two old disks of five lose commits while only three members vote.
@@ -74,6 +79,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [recover-beside-live](recover-beside-live.md): `recover` starts a second group beside a majority that the operator can reach.
 - [recover-leaves-time-behind](recover-leaves-time-behind.md): after `recover`, timestamps ran half a minute behind.
 - [recover-unreached-majority](recover-unreached-majority.md): `recover` beside a majority that nobody can reach starts a second group.
+- [recovery-needs-full-disk](recovery-needs-full-disk.md): one member's full disk stops every recovery, though a sound majority runs.
 - [removed-keepers](removed-keepers.md): `node remove` lets a replaced majority serve timestamps again.
 - [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
@@ -102,6 +108,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [unmounted-newcomer](unmounted-newcomer.md): after a restore, an empty node kept a newer node from its own address.
 - [unmounted-witness](unmounted-witness.md): an empty node in a witness's place let a rebuilt range serve old data.
 - [unnamed-nodes-return](unnamed-nodes-return.md): nodes that a rebuild gave up without naming them return after a restore.
+- [unstarted-member-blocks-recovery](unstarted-member-blocks-recovery.md): a member that was added and never started keeps the group from recovering by itself.
 - [vacated-route](vacated-route.md): a healthy range never gets its route back after `recover`.
 
 ## `range recover`
@@ -113,6 +120,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [json-rebuild-lists-nothing](json-rebuild-lists-nothing.md): an interrupted `range recover --json` never listed the keys that lost writes.
 - [outdated-confirmation](outdated-confirmation.md): a node that had just been shut out could answer a waiting request.
 - [plan-outlasts-restore](plan-outlasts-restore.md): `range recover` went on after a restore, and emptied keys that its plan had kept.
+- [rebuild-beside-cut-link](rebuild-beside-cut-link.md): one cut link between the leader and any storage node stops `range recover`.
 - [rebuild-lost-lock](rebuild-lost-lock.md): half of a transfer commits after `range recover` has ended.
 - [rebuild-old-route](rebuild-old-route.md): `range recover` rebuilt from an abandoned replica, and deleted the current one.
 - [rebuild-revives-transaction](rebuild-revives-transaction.md): a transaction that was rolled back commits after `range recover`, without its other keys.
@@ -149,6 +157,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Ranges' elections, splits and merges
 
+- [cut-link-keeps-merge-frozen](cut-link-keeps-merge-frozen.md): one cut link during a merge stops the source range until the link is back.
+- [cut-link-wakes-all-ranges](cut-link-wakes-all-ranges.md): one cut link between storage nodes keeps thousands of idle ranges awake.
 - [deaf-leader](deaf-leader.md): a node whose port was blocked stopped the idle ranges that it led.
 - [early-commit](early-commit.md): a crash in a large turn gave a range two leaders.
 - [endless-splits](endless-splits.md): a range that no bound divides is split without end.
@@ -171,36 +181,48 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## A storage node's disk, memory and loop
 
+- [bad-block-forgotten](bad-block-forgotten.md): a node that has exited on a bad block restarts as sound, and is never repaired.
 - [bulk-removal](bulk-removal.md): removing a replica stopped its node, or crashed it.
 - [collected-space-stays](collected-space-stays.md): much of a collected range's disk space was not given back.
+- [copy-hides-read-error](copy-hides-read-error.md): a copy's sender hides its disk's read errors, so drains and repairs stall.
 - [copy-index](copy-index.md): one incoming copy could fill a node's memory, and eight its disk.
+- [dead-node-connection-not-redialled](dead-node-connection-not-redialled.md): after a network cut heals, storage nodes stay on their dead connections.
 - [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
 - [deleted-directory-counts-as-sound](deleted-directory-counts-as-sound.md): a node whose directory was deleted went on confirming writes.
 - [deleted-space](deleted-space.md): deleting large values frees no disk.
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
 - [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.
+- [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burns a core and floods its log.
 - [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.
+- [hung-disk-not-repaired](hung-disk-not-repaired.md): a node whose disk hangs is not repaired while its ranges are only read.
 - [install-stall](install-stall.md): catching up with one full range stops a node for seconds.
 - [kept-logs](kept-logs.md): a node's return makes the others load all that it missed.
+- [large-puts-never-land](large-puts-never-land.md): on a slow link, a value within the limit is never written.
 - [lock-search](lock-search.md): abandoned locks in a full range stop a node's reads.
 - [lock-versions](lock-versions.md): to find a key's value, the loop reads every version that only locked it.
 - [node-files-readable-by-all](node-files-readable-by-all.md): every local user could read a node's data and its secret.
 - [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
 - [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
+- [ready-without-split-off-replicas](ready-without-split-off-replicas.md): `ready` passes while a node lacks the ranges that split off in its absence.
 - [refused-directory-is-rewritten](refused-directory-is-rewritten.md): a node rewrote a directory of a newer format before it refused it.
 - [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
 - [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
 
 ## Transactions, scans and garbage collection
 
+- [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.
 - [empty-key-reverse-scan](empty-key-reverse-scan.md): a reverse scan repeated its keys without end.
 - [forgotten-resolver](forgotten-resolver.md): a resolver is told that a collected commit was rolled back.
+- [gc-call-ends-transaction-at-safe-point](gc-call-ends-transaction-at-safe-point.md): `DB.GC` rolls back a live transaction that began exactly at the safe point.
 - [gc-half-transaction](gc-half-transaction.md): moving the safe point rolled back half of an acknowledged transfer.
+- [gc-held-blames-healthy-range](gc-held-blames-healthy-range.md): `gc-held` blames a healthy range, and names no locked key.
 - [gc-repeated-commit](gc-repeated-commit.md): a committed transfer was told to run again.
+- [gc-stops-silently-amid-handovers](gc-stops-silently-amid-handovers.md): frequent changes of leader stop garbage collection, and its alert cannot fire.
 - [gc-stuck](gc-stuck.md): the search for old versions cannot be stopped, and falls behind.
 - [given-up-turns-stop-hot-key](given-up-turns-stop-hot-key.md): callers that gave up after their second conflict stopped all commits on a key.
 - [lock-search-panics-after-recover](lock-search-panics-after-recover.md): a storage node crashed after a recovery, if it was searching for old locks.
+- [lock-lives-as-long-as-begin-waited](lock-lives-as-long-as-begin-waited.md): a dead gateway's lock lasts as long as its `Begin` had waited.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
@@ -233,26 +255,45 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [adopted-copy-dropped](adopted-copy-dropped.md): a finished copy was thrown away after an outage of the coordinator.
 - [adopted-move-in-rack](adopted-move-in-rack.md): after a failover, a move within a rack gave that rack two voters of four.
+- [batch-reads-keep-node-hot](batch-reads-keep-node-hot.md): a range that is read in batches is split at its edge, and its node stays hot.
 - [compressed-move](compressed-move.md): ranges that compress well are never repaired or drained.
 - [copy-grants](copy-grants.md): the grants for copies can keep a repair from finishing.
+- [crash-loop-goes-unnoticed](crash-loop-goes-unnoticed.md): a storage node that crashes every few seconds is given leaders again each time.
 - [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
 - [dead-replica-unreported](dead-replica-unreported.md): a dead replica on a node that stalls is never reported.
+- [drain-accepted-without-room](drain-accepted-without-room.md): a drain that cannot fit is accepted, if two rules share the nodes.
+- [drain-never-ends-beside-cut-link](drain-never-ends-beside-cut-link.md): a drain retries the same cut link, though another replica could send the copy.
+- [drain-refused-beside-silent-zone](drain-refused-beside-silent-zone.md): under `--zones`, a silent zone makes drains in other zones fail.
+- [drain-stalls-beside-large-zone](drain-stalls-beside-large-zone.md): a silent zone that has most of the nodes stops drains in the other zones.
+- [drain-stalls-beside-zone-in-maintenance](drain-stalls-beside-zone-in-maintenance.md): while a zone is off under maintenance, drains in other zones move nothing.
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
 - [extra-voter-in-pause](extra-voter-in-pause.md): in a pause, an interrupted move leaves its range with an extra voter.
+- [hard-spread-ignored](hard-spread-ignored.md): after a cancelled merge, two ranges ignore `--spread`, and `status` says HEALTHY.
+- [healthy-before-leaders-move](healthy-before-leaders-move.md): `status` says HEALTHY while a range is led from a zone that its rule bars.
+- [healthy-with-broken-spread](healthy-with-broken-spread.md): `status` says HEALTHY while a hard spread is broken and cannot be mended.
+- [healthy-with-extra-voter](healthy-with-extra-voter.md): `status` says HEALTHY while a range has a voter too many.
 - [large-rack](large-rack.md): nothing is repaired after the loss of a rack with most of the nodes.
+- [leader-handed-to-unapplied-node](leader-handed-to-unapplied-node.md): a returning node is given leaders before it has applied its log, and those ranges stop.
 - [long-repair-wait](long-repair-wait.md): with a `repair_wait` of a day, a dead replica on a live node is never replaced.
 - [maintenance-amid-move](maintenance-amid-move.md): a move could put a majority on nodes that were in maintenance.
+- [maintenance-hangs-after-two-reboots](maintenance-hangs-after-two-reboots.md): planned reboots count as flapping, so the next `maintenance start` hangs.
+- [maintenance-starts-repair-of-rebooted-node](maintenance-starts-repair-of-rebooted-node.md): maintenance of one node has another's replicas replaced, if that was rebooted twice.
 - [maintenance-without-routes](maintenance-without-routes.md): maintenance was allowed for any nodes while routes were missing.
 - [misread-labels](misread-labels.md): labels and lists are silently misread.
 - [move-beside-dead](move-beside-dead.md): a move left a range without a majority while one node was down.
+- [move-drops-node-in-maintenance](move-drops-node-in-maintenance.md): a move in flight deletes the replica of a node that is in maintenance.
+- [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
+- [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
 - [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
+- [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
 - [slow-copies](slow-copies.md): repair never finishes over slow links.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
+- [zone-with-empty-node-is-repaired](zone-with-empty-node-is-repaired.md): a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas.
 
 ## Our clients, and routes
 
@@ -261,13 +302,18 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [busiest-gateways-lookups](busiest-gateways-lookups.md): a busy gateway's lookups waited for minutes.
 - [detour-stranded-member](detour-stranded-member.md): one member that was cut off starved a Router behind a relay.
 - [false-overload](false-overload.md): our client says that it is overloaded while few calls wait.
+- [feed-stays-off](feed-stays-off.md): the route feed keeps asking two dead servers in turn, while the leader is in reach.
 - [finalized-behind-a-relay](finalized-behind-a-relay.md): finalizing makes a gateway ban its honest relay.
 - [full-frames-skip-relays](full-frames-skip-relays.md): a busy gateway's lookups skipped the relays, and waited for seconds.
+- [hold-lost-behind-relay](hold-lost-behind-relay.md): a running transaction loses its snapshot when its relay cannot reach the leader.
 - [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
+- [quiet-gateway-stays-abroad](quiet-gateway-stays-abroad.md): a quiet gateway does not return to its own zone.
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
+- [route-memory-exceeded](route-memory-exceeded.md): routes with long bounds take several times the memory that `WithRouteMemory` allows.
+- [router-shared-ignores-relays](router-shared-ignores-relays.md): a gateway that reaches only a relay gets timestamps, but never a route.
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**
@@ -304,6 +350,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [stock-forgets-relays](stock-forgets-relays.md): a stock client that reaches no member forgets its other relays.
 - [stock-old-timestamp](stock-old-timestamp.md): PD's client can return an old timestamp, or 0.
 - [stock-reused-address](stock-reused-address.md): etcd's client and PD's HTTP client use another cluster that has taken an address.
+- [stock-start-beside-cut-leader](stock-start-beside-cut-leader.md): PD's client cannot start on a host that is cut from the leader alone.
 - [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
 - [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.
@@ -386,15 +433,26 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [full-port-does-not-tell-grpc-callers](full-port-does-not-tell-grpc-callers.md): a full port told gRPC callers "frame too large".
 - [grpc-actions-not-audited](grpc-actions-not-audited.md): an admin's gRPC calls were not in the audit log.
 - [healthy-too-soon](healthy-too-soon.md): `status` said HEALTHY while ranges broke their rule.
+- [kubernetes-members-have-no-zone](kubernetes-members-have-no-zone.md): the Kubernetes files give members and relays no `--zone`.
+- [losable-rack-stops-cluster](losable-rack-stops-cluster.md): `status` says that any rack can be lost, and losing one stops the whole cluster.
+- [losable-zone-stops-all-ranges](losable-zone-stops-all-ranges.md): `status` says that any zone can be lost, and losing the large one stops every range for 10 s.
 - [lowered-rule-skips-prompt](lowered-rule-skips-prompt.md): `rule set --spread Rack` deleted replicas without asking.
+- [maintenance-beside-cut-link](maintenance-beside-cut-link.md): maintenance is granted although the other replicas cannot reach each other.
+- [maintenance-moves-keepers-to-one-zone](maintenance-moves-keepers-to-one-zone.md): maintenance in one zone gives another most keepers, and its loss then stops timestamps.
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
+- [no-leader-yet-timestamps-flow](no-leader-yet-timestamps-flow.md): with slow disks, `status` said that timestamps were refused while they flowed.
 - [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.
 - [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.
+- [rack-maintenance-stops-all-ranges](rack-maintenance-stops-all-ranges.md): a planned reboot of a large rack stops every range for 10 s.
 - [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
 - [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.
 - [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.
+- [safe-zone-holds-most-keepers](safe-zone-holds-most-keepers.md): `status` says that a zone can be lost, and its loss stops timestamps.
+- [served-without-a-route](served-without-a-route.md): just after `recover`, `status` says that all keys are served while their routes are refused.
+- [slow-alert-pages-healthy-zones](slow-alert-pages-healthy-zones.md): `MeridianSlowTimestamps` pages for good on a healthy 2+2+1 cluster.
 - [slow-handover](slow-handover.md): a handover that took place was reported as refused.
 - [swapped-address-advice](swapped-address-advice.md): two nodes that swapped addresses were each told to remove the other.
+- [unavailable-while-flowing](unavailable-while-flowing.md): a replaced majority called timestamps unavailable while they flowed.
 - [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.
 - [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.

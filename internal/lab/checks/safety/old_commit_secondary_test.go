@@ -202,18 +202,25 @@ func TestAReadIsPassedOnByANodeThatHasLostTheCoordinator(t *testing.T) {
 		}
 		return rival, payer.Commit(withOldTimestamp(ctx, old))
 	}
-	leader, _, _ := s.leaderOf(string(keycodec.Encode(primary)))
-	labtest.Await(t, func() error {
-		_, err := pay(ctx)
-		return err
-	})
-
-	cluster.Partition([]*cluster.Node{stranger}, s.Members)
-	soon, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	rival, err := pay(soon)
-	if now, _, _ := s.leaderOf(string(keycodec.Encode(primary))); err != nil && now != leader {
-		t.Skip("the primary's range has held an election, of which only the coordinator can tell")
+	// If the primary's range holds an election, only the coordinator can tell of it. The scene is
+	// then played again.
+	var rival *txnkv.KVTxn
+	for {
+		leader, _, _ := s.leaderOf(string(keycodec.Encode(primary)))
+		labtest.Await(t, func() error {
+			_, err := pay(ctx)
+			return err
+		})
+		cluster.Partition([]*cluster.Node{stranger}, s.Members)
+		soon, cancel := context.WithTimeout(ctx, 10*time.Second)
+		rival, err = pay(soon)
+		cancel()
+		now, _, _ := s.leaderOf(string(keycodec.Encode(primary)))
+		if err == nil || now == leader {
+			break
+		}
+		s.Heal()
+		s.leadOn(string(key), stranger)
 	}
 	s.must(err)
 	s.must(rival.Set(key, []byte("the first payment")))

@@ -1,0 +1,287 @@
+package scenes
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+)
+
+func TestBadBlockForgotten(t *testing.T) {
+	knownbug.Expect(t, "bad-block-forgotten", "FAULT: ")
+	play(t, "bad-block-forgotten")
+}
+
+func TestBatchReadsKeepNodeHot(t *testing.T) {
+	knownbug.Expect(t, "batch-reads-keep-node-hot", "FAULT: ")
+	play(t, "batch-reads-keep-node-hot")
+}
+
+func TestCopyHidesReadError(t *testing.T) {
+	knownbug.Expect(t, "copy-hides-read-error", "FAULT: ")
+	play(t, "copy-hides-read-error")
+}
+
+func TestCrashLoopGoesUnnoticed(t *testing.T) {
+	knownbug.Expect(t, "crash-loop-goes-unnoticed", "FAULT: ")
+	play(t, "crash-loop-goes-unnoticed")
+}
+
+func TestCutLinkKeepsMergeFrozen(t *testing.T) {
+	knownbug.Expect(t, "cut-link-keeps-merge-frozen", "FAULT: ")
+	play(t, "cut-link-keeps-merge-frozen")
+}
+
+func TestCutLinkStopsGC(t *testing.T) {
+	knownbug.Expect(t, "cut-link-stops-gc", "FAULT: ")
+	play(t, "cut-link-stops-gc")
+}
+
+func TestCutLinkWakesAllRanges(t *testing.T) {
+	knownbug.Expect(t, "cut-link-wakes-all-ranges", "FAULT: ")
+	play(t, "cut-link-wakes-all-ranges")
+}
+
+func TestDeadNodeConnectionNotRedialled(t *testing.T) {
+	knownbug.Expect(t, "dead-node-connection-not-redialled", "FAULT: ")
+	play(t, "dead-node-connection-not-redialled")
+}
+
+func TestDrainAcceptedWithoutRoom(t *testing.T) {
+	knownbug.Expect(t, "drain-accepted-without-room", "FAULT: ")
+	play(t, "drain-accepted-without-room")
+}
+
+func TestDrainNeverEndsBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "drain-never-ends-beside-cut-link", "FAULT: ")
+	play(t, "drain-never-ends-beside-cut-link")
+}
+
+func TestDrainRefusedBesideSilentZone(t *testing.T) {
+	knownbug.Expect(t, "drain-refused-beside-silent-zone", "FAULT: ")
+	play(t, "drain-refused-beside-silent-zone")
+}
+
+func TestDrainStallsBesideLargeZone(t *testing.T) {
+	knownbug.Expect(t, "drain-stalls-beside-large-zone", "FAULT: ")
+	play(t, "drain-stalls-beside-large-zone")
+}
+
+func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
+	knownbug.Expect(t, "drain-stalls-beside-zone-in-maintenance", "FAULT: ")
+	play(t, "drain-stalls-beside-zone-in-maintenance")
+}
+
+func TestFeedStaysOff(t *testing.T) {
+	knownbug.Expect(t, "feed-stays-off", "FAULT: ")
+	play(t, "feed-stays-off")
+}
+
+func TestFullDiskNodeSpins(t *testing.T) {
+	knownbug.Expect(t, "full-disk-node-spins", "FAULT: ")
+	play(t, "full-disk-node-spins")
+}
+
+func TestGCCallEndsTransactionAtSafePoint(t *testing.T) {
+	knownbug.Expect(t, "gc-call-ends-transaction-at-safe-point", "FAULT: ")
+	play(t, "gc-call-ends-transaction-at-safe-point")
+}
+
+func TestGCHeldBlamesHealthyRange(t *testing.T) {
+	knownbug.Expect(t, "gc-held-blames-healthy-range", "FAULT: ")
+	play(t, "gc-held-blames-healthy-range")
+}
+
+func TestGCStopsSilentlyAmidHandovers(t *testing.T) {
+	knownbug.Expect(t, "gc-stops-silently-amid-handovers", "FAULT: ")
+	play(t, "gc-stops-silently-amid-handovers")
+}
+
+func TestHardSpreadIgnored(t *testing.T) {
+	knownbug.Expect(t, "hard-spread-ignored", "FAULT: ")
+	play(t, "hard-spread-ignored")
+}
+
+func TestHealthyBeforeLeadersMove(t *testing.T) {
+	knownbug.Expect(t, "healthy-before-leaders-move", "FAULT: ")
+	play(t, "healthy-before-leaders-move")
+}
+
+func TestHealthyWithBrokenSpread(t *testing.T) {
+	knownbug.Expect(t, "healthy-with-broken-spread", "FAULT: ")
+	play(t, "healthy-with-broken-spread")
+}
+
+func TestHealthyWithExtraVoter(t *testing.T) {
+	knownbug.Expect(t, "healthy-with-extra-voter", "FAULT: ")
+	play(t, "healthy-with-extra-voter")
+}
+
+func TestHoldLostBehindRelay(t *testing.T) {
+	knownbug.Expect(t, "hold-lost-behind-relay", "FAULT: ")
+	play(t, "hold-lost-behind-relay")
+}
+
+func TestHungDiskNotRepaired(t *testing.T) {
+	knownbug.Expect(t, "hung-disk-not-repaired", "FAULT: ")
+	play(t, "hung-disk-not-repaired")
+}
+
+func TestKubernetesMembersHaveNoZone(t *testing.T) {
+	knownbug.Expect(t, "kubernetes-members-have-no-zone", "FAULT: ")
+	play(t, "kubernetes-members-have-no-zone")
+}
+
+func TestLargePutsNeverLand(t *testing.T) {
+	knownbug.Expect(t, "large-puts-never-land", "FAULT: ")
+	play(t, "large-puts-never-land")
+}
+
+func TestLeaderHandedToUnappliedNode(t *testing.T) {
+	knownbug.Expect(t, "leader-handed-to-unapplied-node", "FAULT: ")
+	play(t, "leader-handed-to-unapplied-node")
+}
+
+func TestLockLivesAsLongAsBeginWaited(t *testing.T) {
+	knownbug.Expect(t, "lock-lives-as-long-as-begin-waited", "FAULT: ")
+	play(t, "lock-lives-as-long-as-begin-waited")
+}
+
+func TestLosableRackStopsCluster(t *testing.T) {
+	knownbug.Expect(t, "losable-rack-stops-cluster", "FAULT: ")
+	play(t, "losable-rack-stops-cluster")
+}
+
+func TestLosableZoneStopsAllRanges(t *testing.T) {
+	knownbug.Expect(t, "losable-zone-stops-all-ranges", "FAULT: ")
+	play(t, "losable-zone-stops-all-ranges")
+}
+
+func TestMaintenanceBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "maintenance-beside-cut-link", "FAULT: ")
+	play(t, "maintenance-beside-cut-link")
+}
+
+func TestMaintenanceHangsAfterTwoReboots(t *testing.T) {
+	knownbug.Expect(t, "maintenance-hangs-after-two-reboots", "FAULT: ")
+	play(t, "maintenance-hangs-after-two-reboots")
+}
+
+func TestMaintenanceMovesKeepersToOneZone(t *testing.T) {
+	knownbug.Expect(t, "maintenance-moves-keepers-to-one-zone", "FAULT: ")
+	play(t, "maintenance-moves-keepers-to-one-zone")
+}
+
+func TestMaintenanceStartsRepairOfRebootedNode(t *testing.T) {
+	knownbug.Expect(t, "maintenance-starts-repair-of-rebooted-node", "FAULT: ")
+	play(t, "maintenance-starts-repair-of-rebooted-node")
+}
+
+func TestMoveDropsNodeInMaintenance(t *testing.T) {
+	knownbug.Expect(t, "move-drops-node-in-maintenance", "FAULT: ")
+	play(t, "move-drops-node-in-maintenance")
+}
+
+func TestMoveReplacesWrongReplica(t *testing.T) {
+	knownbug.Expect(t, "move-replaces-wrong-replica", "FAULT: ")
+	play(t, "move-replaces-wrong-replica")
+}
+
+func TestPauseDropsVoters(t *testing.T) {
+	knownbug.Expect(t, "pause-drops-voters", "FAULT: ")
+	play(t, "pause-drops-voters")
+}
+
+func TestPutBackNeverExits(t *testing.T) {
+	knownbug.Expect(t, "put-back-never-exits", "FAULT: ")
+	play(t, "put-back-never-exits")
+}
+
+func TestQuietGatewayStaysAbroad(t *testing.T) {
+	knownbug.Expect(t, "quiet-gateway-stays-abroad", "FAULT: ")
+	play(t, "quiet-gateway-stays-abroad")
+}
+
+func TestRackMaintenanceStopsAllRanges(t *testing.T) {
+	knownbug.Expect(t, "rack-maintenance-stops-all-ranges", "FAULT: ")
+	play(t, "rack-maintenance-stops-all-ranges")
+}
+
+func TestRaisedBudgetIgnored(t *testing.T) {
+	knownbug.Expect(t, "raised-budget-ignored", "FAULT: ")
+	play(t, "raised-budget-ignored")
+}
+
+func TestReadyWithoutSplitOffReplicas(t *testing.T) {
+	knownbug.Expect(t, "ready-without-split-off-replicas", "FAULT: ")
+	play(t, "ready-without-split-off-replicas")
+}
+
+func TestRebootBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "reboot-beside-cut-link", "FAULT: ")
+	play(t, "reboot-beside-cut-link")
+}
+
+func TestRebootBesideFullDisk(t *testing.T) {
+	knownbug.Expect(t, "reboot-beside-full-disk", "FAULT: ")
+	play(t, "reboot-beside-full-disk")
+}
+
+func TestRebuildBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "rebuild-beside-cut-link", "FAULT: ")
+	play(t, "rebuild-beside-cut-link")
+}
+
+func TestRecoveryNeedsFullDisk(t *testing.T) {
+	knownbug.Expect(t, "recovery-needs-full-disk", "FAULT: ")
+	play(t, "recovery-needs-full-disk")
+}
+
+func TestRegroupBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "regroup-beside-cut-link", "FAULT: ")
+	play(t, "regroup-beside-cut-link")
+}
+
+func TestRouteMemoryExceeded(t *testing.T) {
+	knownbug.Expect(t, "route-memory-exceeded", "FAULT: ")
+	play(t, "route-memory-exceeded")
+}
+
+func TestRouterSharedIgnoresRelays(t *testing.T) {
+	knownbug.Expect(t, "router-shared-ignores-relays", "FAULT: ")
+	play(t, "router-shared-ignores-relays")
+}
+
+func TestSafeZoneHoldsMostKeepers(t *testing.T) {
+	knownbug.Expect(t, "safe-zone-holds-most-keepers", "FAULT: ")
+	play(t, "safe-zone-holds-most-keepers")
+}
+
+func TestServedWithoutARoute(t *testing.T) {
+	knownbug.Expect(t, "served-without-a-route", "FAULT: ")
+	play(t, "served-without-a-route")
+}
+
+func TestSlowAlertPagesHealthyZones(t *testing.T) {
+	knownbug.Expect(t, "slow-alert-pages-healthy-zones", "FAULT: ")
+	play(t, "slow-alert-pages-healthy-zones")
+}
+
+func TestSlowDisksNeverElect(t *testing.T) {
+	knownbug.Expect(t, "slow-disks-never-elect", "FAULT: ")
+	play(t, "slow-disks-never-elect")
+}
+
+func TestStockStartBesideCutLeader(t *testing.T) {
+	knownbug.Expect(t, "stock-start-beside-cut-leader", "FAULT: ")
+	play(t, "stock-start-beside-cut-leader")
+}
+
+func TestUnstartedMemberBlocksRecovery(t *testing.T) {
+	knownbug.Expect(t, "unstarted-member-blocks-recovery", "FAULT: ")
+	play(t, "unstarted-member-blocks-recovery")
+}
+
+func TestZoneWithEmptyNodeIsRepaired(t *testing.T) {
+	knownbug.Expect(t, "zone-with-empty-node-is-repaired", "FAULT: ")
+	play(t, "zone-with-empty-node-is-repaired")
+}

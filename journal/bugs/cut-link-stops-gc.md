@@ -1,0 +1,15 @@
+# cut-link-stops-gc: one cut link and one abandoned lock stop garbage collection everywhere
+
+**Status:** open.
+
+**Found by** an independent check of commit 92fad4cc, by a model.
+
+**What it takes.** Two faults. A gateway dies when it has locked a secondary key, but not its primary. The link between those keys' leaders is cut. They share no range.
+
+**How it showed.** Nothing was cleared in 80 s, with a lifetime of 10 s. Both ranges had all their replicas, and took writes. `meridian gc` named the lock, for which the runbook blames a faulty client. Collection went on once the link was mended. 2 of 2 runs; control passed.
+
+**Cause.** internal/store/primary/thirdnode.go, `mayBePassedOn`; read. `AskOutcome` goes round the cut, and hears "undecided". `AskExpire` would decide the transaction, but is only sent directly.
+
+**A fix, not yet tried.** Every question that collection depends on must go round a cut link. Keep the limit on expiries for each sender. Rolling the lock back without its primary's verdict would tear transactions. `AskIsForgotten` is not passed on either.
+
+**Test.** `TestCutLinkStopsGC`, which is marked as expected to fail.

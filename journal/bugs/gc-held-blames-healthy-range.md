@@ -1,0 +1,15 @@
+# gc-held-blames-healthy-range: `gc-held` blames a healthy range, and names no locked key
+
+**Status:** open.
+
+**Found by** an independent check of commit 92fad4cc, by a model.
+
+**What it takes.** One ordinary fault. A gateway dies amid a commit of a million keys, all in the second range. The same node leads the first.
+
+**How it showed.** `status` gave no `gc-held` for a minute of the search. It then said "no storage node has searched the first range". Its advice was that this range is down, or needs an upgrade. That range was served, and had no lock. The node was busy resolving locks in the other. 2 of 2 runs; control passed.
+
+**Cause.** internal/store/collector/locks.go, `pass` and `searchRange`; read. A node reports only between ranges. `searchRange` does not return while it makes progress, here 5,600 locks a second. So the ranges that are clear stay unreported, and so does the lock. `clearance.hold` names the first gap.
+
+**A fix, not yet tried.** Report every 2 s within a range too, with the lock that is in the way. A range must still count as clear only after a read has found it so. The long silence also opens the window for lock-search-panics-after-recover.
+
+**Test.** `TestGCHeldBlamesHealthyRange`, which is marked as expected to fail.
