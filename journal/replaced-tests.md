@@ -1127,3 +1127,8 @@ The same reader found the new judge of `sites-leaders` as strict on voters, but 
 | `TestAReadIsPassedOnByANodeThatHasLostTheCoordinator` | After an election it plays its scene again, where it skipped itself. |
 | `TestTwoMembersServeDespiteASlowDiskAndLoss` | It fails, like any marked test, once its seed no longer shows the bug. |
 | `TestADirectoryOfAnotherFormatIsRefused` | It starts a node on real files, and also requires that none changes. |
+## Members that ask the keepers first
+
+`TestKeepersRefuseMembersThatArePutBackBeforeARevocation` waited for a keeper to log its refusal, and for the warning `horizon-reached`. Such a leader [now offers no roll](bugs/regroup-ignores-later-roll.md),
+so the test waits for `log-outdated`. Its other assertions are unchanged. For the same reason `TestKeepersStopAGroupThatIsPutBackBeforeARevocation`, which is unchanged, no longer reaches the keepers' own guard.
+That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnExclusion`. This has yet to have its second reading.

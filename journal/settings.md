@@ -43,6 +43,7 @@ Flags were counted from the `--help` of every command.
 | `--lease-only` | At the time, [both ways of proving leadership](quorum-check.md) were required. |
 | `--capacity-bytes`, `--copy-bytes-per-s` | A range may declare more bytes than it holds, so the real disk cannot say how full the node is. |
 | `--layout`, `--range-bytes`, `--filler-bytes` | They create 640,000 ranges at the start, without splitting. They have a heading of their own in the help. |
+| `MERIDIAN_TRUST_BOOT_DIR` | The lab keeps each machine's memory in a directory that it erases and puts back itself. See [boot-dir-put-back](bugs/boot-dir-put-back.md). |
 | `MERIDIAN_BOOT_DIR` | It names a directory in memory that outlives a process but not a reboot. systemd and Kubernetes each provide one, at different paths. |
 | the flags of `dev`, `bench`, `torture` and `sim` | They describe a workload or a layout, and tune nothing. |
 | the client's three options | They are TLS, using TCP alone, and staying with the given frontends, which the fault tests need. |

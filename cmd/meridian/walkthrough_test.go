@@ -60,7 +60,8 @@ func TestTheSecuredWalkThroughRunsAsWritten(t *testing.T) {
 
 	shell := exec.CommandContext(labtest.Context(t), "bash", "-ec", withFreePorts(t, script))
 	shell.Dir = dir
-	shell.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+filepath.Join(dir, "boot"))
+	shell.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+filepath.Join(dir, "boot"),
+		"MERIDIAN_TRUST_BOOT_DIR=1")
 	shell.Stdout = output
 	shell.Stderr = output
 	// The servers outlive the shell, and are ended through its process group.

@@ -41,6 +41,8 @@ type backupSummary struct {
 	Cluster uint64    `json:"cluster,string"`
 	Time    time.Time `json:"time"`
 	Nodes   int       `json:"nodes"`
+	// Position orders the backups of a cluster, which their times do not.
+	Position string `json:"position"`
 }
 
 // AfterApply makes the API's client only if it is needed.
@@ -86,6 +88,7 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 		state.Cluster,
 		time.UnixMilli(state.ClockMillis).UTC(),
 		len(registry.NodeAddrs(state.Records)),
+		positionOf(state),
 	}
 	if isStdout(c.File) {
 		fmt.Fprintln(os.Stderr, summary)
@@ -95,8 +98,14 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 }
 
 func (s backupSummary) String() string {
-	return fmt.Sprintf("Wrote %s: cluster %d, with %s, as of %s.",
-		s.File, s.Cluster, words.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
+	return fmt.Sprintf("Wrote %s: cluster %d, with %s, as of %s, at position %s.", s.File,
+		s.Cluster, words.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339), s.Position)
+}
+
+// positionOf has the numbers by which logs are compared, the weightiest first, as a version has.
+func positionOf(state leadership.State) string {
+	at := state.Position()
+	return fmt.Sprintf("%d.%d.%d.%d", state.Generation, at.RegroupTerm, at.Term, at.Index)
 }
 
 // isStream says whether path is a pipe, a device or standard output, which must not be replaced.

@@ -56,6 +56,8 @@ func OpenRoll(identity *trust.Identity, signed []byte) (roll.Roll, error) {
 type Offer struct {
 	Addressee
 	SignedRoll
+	// ShowAfter is as in roll.Call.
+	ShowAfter roll.Version `json:"show_after,omitzero"`
 }
 
 // Promise asks a keeper to store no more rolls of earlier generations. An admin may ask that too.
@@ -70,6 +72,8 @@ type KeptRoll struct {
 	Promised uint64 `json:"promised,omitempty"`
 	// Age is a time for which it has had the roll at least.
 	Age time.Duration `json:"age_ns"`
+	// HasOldDisk is as in roll.Answer.
+	HasOldDisk bool `json:"has_old_disk,omitempty"`
 }
 
 // AskForBound marks a request for an ID as one for a number that later IDs are above. Since that

@@ -40,6 +40,9 @@ func (t *idTracker) noteIDs(r *rangemap.Range) {
 // AllocIDs returns the first of n new, consecutive IDs. It waits until they are within the roll's
 // horizon, so that no later generation repeats them, even if it never hears of them.
 func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err error) {
+	if err := l.awaitProven(ctx); err != nil {
+		return 0, err
+	}
 	first, err = l.takeIDs(ctx, n)
 	if err == nil && l.settler != nil && first+n-1 > l.settler.HorizonID() {
 		err = l.AwaitRoll(ctx)

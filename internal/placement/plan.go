@@ -74,6 +74,9 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 // planLoop runs the planner's rounds and delivers their steps, until the term ends.
 func (l *Leader) planLoop() {
 	for pause := planSoon; machine.Sleep(l.ctx, pause); {
+		if l.isUnproven() {
+			continue // The log may have lost a rule, or a pause.
+		}
 		round := pacedRound{leader: l}
 		l.ranges.besideLookups(func(m *rangemap.Map) {
 			began := l.now()

@@ -69,7 +69,13 @@ var ErrKeepersAway = errors.New("the latest changes are in force, but too few st
 	"stored the latest roll, so a recovery or a restore could still undo them: start those that " +
 	"are down, or remove each one that is lost, and then repeat this")
 
+// ErrOutdated says that no roll will be settled until an operator has acted.
+var ErrOutdated = fmt.Errorf("%w: %s: %s", ErrRefused, roll.OutdatedProblem, roll.OutdatedRemedy)
+
 func (l *Leader) waitedForRoll(ctx context.Context, err error) error {
+	if errors.Is(err, ErrOutdated) {
+		return err
+	}
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("%w (%w)", ErrKeepersAway, err)
 	}
@@ -134,11 +140,13 @@ func isRolledWhole(key string) bool {
 type RollReader struct {
 	nodes map[string]*readNode
 	last  roll.Contents
+	// decided is what last.Decisions is the digest of.
+	decided map[string][]byte
 }
 
 type readNode struct {
-	encoded, rolled []byte
-	record          registry.Record
+	encoded, rolled, decided []byte
+	record                   registry.Record
 }
 
 func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
@@ -156,6 +164,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
+	n.decided = fmt.Append(nil, record.State, record.Lost, record.Maintenance)
 	if r.nodes == nil {
 		r.nodes = map[string]*readNode{}
 	}
@@ -165,7 +174,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 
 // Read fails if a record cannot be decoded.
 func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
-	c := roll.Contents{Records: map[string][]byte{}}
+	c := roll.Contents{Records: map[string][]byte{}, RegainedPrefix: seatsPrefix}
 	var silences map[rangemap.NodeID]int64
 	if err := decodeRecord(state.Records, silencesKey, &silences); err != nil {
 		return c, err
@@ -206,6 +215,11 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		c.Digest = roll.DigestOf(c.Records)
 	}
 	c.ExclusionsDigest = exclusionsDigest(c)
+	decisions, err := r.decisionsDigest(state)
+	if err != nil {
+		return c, err
+	}
+	c.Decisions = decisions
 	r.last = c
 	return c, nil
 }

@@ -138,6 +138,9 @@ func (l *Leader) DurableSeats(id rangemap.NodeID) seats.Seats {
 func (l *Leader) seatsLoop() {
 	isSettled := false
 	for machine.Sleep(l.ctx, seatsReviewInterval) {
+		if l.isUnproven() {
+			continue // The roll may have later seats.
+		}
 		if !isSettled {
 			ctx, cancel := context.WithTimeout(l.ctx, seatsReviewInterval)
 			isSettled = l.AwaitRoll(ctx) == nil

@@ -134,14 +134,15 @@ func (s Survey) checkDead(cluster uint64) error {
 	const alive = "the group is alive: %s reaches a leader at %s; repair the network, " +
 		"or stop the group's members first"
 	for addr, n := range s.Nodes {
-		if n != nil && n.Leader != "" && (cluster == 0 || n.Cluster == cluster) {
+		if n != nil && n.Leader != "" && (cluster == 0 || n.Cluster == cluster) &&
+			!s.IsStranded(n.Leader) {
 			// It is quoted and cut short, since the node may lie.
 			leader := fmt.Sprintf("%.80q", n.Leader)
 			return fmt.Errorf(alive+"%s", "the storage node at "+addr, leader, s.ifItLies(addr))
 		}
 	}
-	for _, m := range s.Members {
-		if m == nil || (cluster != 0 && m.Status.Cluster != cluster) {
+	for addr, m := range s.Members {
+		if m == nil || (cluster != 0 && m.Status.Cluster != cluster) || s.IsStranded(addr) {
 			continue
 		}
 		if m.Status.Leader != "" {

@@ -125,6 +125,7 @@ func (c rollCall) boundsTime() bool { return c.IsConclusive && !c.newest.FloorWa
 
 // callRoll brings the state up to date by the newest roll, and judges the keepers' answers.
 func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err error) {
+	source := *state
 	rolls := s.keptRolls(state.Cluster)
 	ledger, _ := roll.LedgerIn(state.Records)
 	c.newest = ledger.Latest
@@ -134,6 +135,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	}
 	if kept.Version != (roll.Version{}) && isBeyond(kept.Roll, *state) {
 		c.newest = kept.Roll
+		p.noteLostDecisions(source, kept.Roll)
 		for _, entry := range slices.Sorted(slices.Values(revocation.Among(kept.records))) {
 			if state.Records[revocation.RecordPrefix+string(entry)] == nil {
 				p.Revoked = append(p.Revoked, entry)
@@ -145,7 +147,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			return c, err
 		}
 	}
-	var answered []uint64
+	var answered, sound []uint64
 	var ages []time.Duration
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
@@ -158,12 +160,14 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept = *n.Kept
 		}
 		r, isTrue := rolls[addr]
-		_, holder := placement.RolledNode(state.Records, n.Node)
-		isImpostor := holder != "" && s.Holders[addr] != "" && s.Holders[addr] != holder
+		isImpostor := !s.isNodeOf(*state, addr)
 		if isImpostor || (kept.Signed != nil && !isTrue) {
 			continue
 		}
 		answered = append(answered, n.Node)
+		if !kept.HasOldDisk {
+			sound = append(sound, n.Node)
+		}
 		if kept.Promised < s.promised {
 			c.unpromised = append(c.unpromised, addr)
 		}
@@ -176,6 +180,10 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			ages = append(ages, max(kept.Age, 0))
 			c.age = slices.Min(ages)
 		}
+	}
+	// A few old disks are allowed for, but not so many that are known to be old as hide a roll.
+	if !c.newest.Judge(sound, nil).IsConclusive {
+		answered = sound
 	}
 	if len(answered) == 0 {
 		c.runsOutIn = c.newest.RunsOutIn(0)
@@ -198,7 +206,52 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && len(rolls) > 0
+	c.IsConclusive = c.IsConclusive && !s.isAbandoned(c.newest, source)
 	return c, nil
+}
+
+// noteLostDecisions tells the operator if a later roll shows that the plan does lose something.
+func (p *Plan) noteLostDecisions(source leadership.State, later roll.Roll) {
+	contents, err := new(placement.RollReader).Read(source)
+	if err == nil && later.Decisions != "" && later.Decisions != contents.Decisions {
+		p.caveat("The storage nodes know that the group confirmed changes which %s lacks. If a "+
+			"later backup or another member's disk is left, use that.", p.Source)
+	}
+}
+
+// isNodeOf says whether a node of the state's cluster has answered at an address, and under the
+// certificate that the state knows it by.
+func (s Survey) isNodeOf(state leadership.State, addr string) bool {
+	n := s.Nodes[addr]
+	if n == nil || n.Cluster != state.Cluster {
+		return false
+	}
+	_, holder := placement.RolledNode(state.Records, n.Node)
+	return holder == "" || s.Holders[addr] == "" || s.Holders[addr] == holder
+}
+
+// isAbandoned says whether a later generation than a roll's may have served without renewing it.
+// One does if it began from a backup without a roll, and heard no keeper. The roll then bounds
+// nothing. Such a generation shows in the recovery's source, or in the fences that nodes have
+// obeyed. One certificate among several is not believed, since a thief could then move time.
+func (s Survey) isAbandoned(r roll.Roll, source leadership.State) bool {
+	lastBound := r.Version.Fence.Generation
+	if _, hasRoll := roll.LedgerIn(source.Records); hasRoll {
+		lastBound = max(lastBound, source.Generation)
+	}
+	holders := map[string]bool{}
+	witnesses := map[string]bool{}
+	for addr, n := range s.Nodes {
+		if n == nil || n.Cluster != source.Cluster {
+			continue
+		}
+		holders[s.Holders[addr]] = true
+		if n.Fence.Generation > lastBound {
+			witnesses[s.Holders[addr]] = true
+		}
+	}
+	return source.Generation > lastBound || len(witnesses) > 1 ||
+		(len(witnesses) == 1 && len(holders) == 1)
 }
 
 // isBeyond says whether a roll was published after the last entry of a log.
@@ -206,7 +259,14 @@ func isBeyond(r roll.Roll, state leadership.State) bool {
 	if r.Version.Fence.Generation != state.Generation {
 		return r.Version.Fence.Generation > state.Generation
 	}
-	return !r.Position.Before(state.Position())
+	return hasLost(state, r) || !r.Position.Before(state.Position())
+}
+
+// hasLost says whether a log was put back to before a roll, and may have grown past it since.
+func hasLost(state leadership.State, r roll.Roll) bool {
+	ledger, _ := roll.LedgerIn(state.Records)
+	_, isUnproven := leadership.UnprovenIn(state.Records)
+	return isUnproven && ledger.Latest.Version.Before(r.Version)
 }
 
 // weigh adds the horizon to the evidence. If that bounds time, it takes the timestamps out of the

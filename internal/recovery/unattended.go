@@ -6,11 +6,13 @@ package recovery
 //
 // Whatever was confirmed to a client is either on every member, or in the log below a settled
 // roll's position (placement.Leader.AwaitDurable). A majority of the members has an undamaged one
-// among them, which has the first. The best log has the second if it reaches the newest roll.
+// among them, unless all their disks show otherwise, and that one has the first. The best log has
+// the second if it reaches the newest roll. spec/resume.pml checks this.
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
@@ -22,6 +24,7 @@ func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
 	}
 	rollGeneration := c.newest.Version.Fence.Generation
 	isBehind := state.Generation == rollGeneration && state.Position().Before(c.newest.Position)
+	isBehind = isBehind || hasLost(state, c.newest)
 	if isBehind || state.Generation < rollGeneration {
 		return errors.New("the roll shows that the survivors lack the latest entries of the log")
 	}
@@ -35,6 +38,14 @@ func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
 		if survivors <= len(members)/2 {
 			return fmt.Errorf("only %d of the members %s answer", survivors, members)
 		}
+	}
+	mayBeIntact := func(m leadership.Member) bool {
+		info := s.survivor(m, state.Cluster)
+		return info != nil && info.Log.MayBeIntact(state.Generation)
+	}
+	if !slices.ContainsFunc(state.Members, mayBeIntact) {
+		return errors.New("every member that answers has an empty or an old disk, so only the " +
+			"others may have the latest changes")
 	}
 	return nil
 }

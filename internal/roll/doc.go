@@ -28,8 +28,8 @@
 //     no roll of an earlier generation.
 //  5. The new generation starts above the horizon, once the old one must have stopped. It gives no
 //     timestamp until the same keepers have settled a roll of its own.
-//  6. A keeper stores no roll from a log that has lost a rebuild, a removal or a revocation, as
-//     when all members' disks are put back (putback.go).
+//  6. A group whose log may have been put back asks the keepers before it serves, and only an
+//     operator accepts a loss that they show (proof.go).
 //
 // # Why a recovery misses nothing
 //

@@ -33,6 +33,7 @@ func Inherit(state leadership.State, newest Roll, switchedOff []uint64) map[stri
 	newest.Exclusions = Exclusions{}
 	records := map[string][]byte{}
 	maps.Copy(records, state.Records)
+	delete(records, leadership.UnprovenKey)
 	records[LedgerKey] = encode(Ledger{Latest: newest, IsInherited: true})
 	horizon := leadership.Horizon{Millis: state.Ceiling.Millis(), ID: state.IDs}
 	records[leadership.HorizonKey] = encode(horizon)
@@ -69,8 +70,16 @@ func (l Ledger) settling() map[string][]byte {
 	horizon := horizonOf(l.Latest)
 	horizon.IsSettled = true
 	return map[string][]byte{
-		LedgerKey:             encode(Ledger{Latest: l.Latest, IsSettled: true}),
-		leadership.HorizonKey: encode(horizon),
+		LedgerKey:              encode(Ledger{Latest: l.Latest, IsSettled: true}),
+		leadership.UnprovenKey: nil,
+		leadership.HorizonKey:  encode(horizon),
+	}
+}
+
+// withoutRoll returns the records that end the roll.
+func withoutRoll() map[string][]byte {
+	return map[string][]byte{
+		LedgerKey: nil, leadership.HorizonKey: nil, leadership.UnprovenKey: nil,
 	}
 }
 

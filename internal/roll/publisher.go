@@ -35,6 +35,11 @@ type Contents struct {
 	Digest  string
 	// ExclusionsDigest changes with each rebuild, removal and revocation (putback.go).
 	ExclusionsDigest string
+	// Decisions is as in Roll.
+	Decisions string
+	// RegainedPrefix begins the keys of the Records that change without a decision. A log that has
+	// lost such changes takes them back from the roll.
+	RegainedPrefix string
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
@@ -56,6 +61,8 @@ type Call struct {
 	// Offer, unless it is nil, is a roll to store first. Records is set if the node lacks them.
 	Offer   *Roll
 	Records map[string][]byte
+	// ShowAfter, unless it is zero, asks it to show its roll if that is later.
+	ShowAfter Version
 }
 
 // Answer is a keeper's reply to a Call.
@@ -63,6 +70,14 @@ type Answer struct {
 	Holding
 	// WallMillis is the keeper's wall clock, in Unix milliseconds.
 	WallMillis int64 `json:"wall_ms"`
+	// Age is a time for which it has had its roll at least.
+	Age time.Duration `json:"age_ns,omitempty"`
+	// HasOldDisk says that it is known to have lost a later roll.
+	HasOldDisk bool `json:"has_old_disk,omitempty"`
+	// These are for Call.ShowAfter. The leader's shell checks the signature, and then sets Roll.
+	Signed  []byte            `json:"signed,omitempty"`
+	Records map[string][]byte `json:"records,omitempty"`
+	Roll    *Roll             `json:"-"`
 }
 
 // contact is what the leader has learned from its calls to one node.
@@ -99,6 +114,8 @@ type Publisher struct {
 	hopefuls       []uint64
 	reviewedAt     time.Duration
 	reviewedDigest string
+	// proof is nil unless the log was unproven when the term began.
+	proof *proof
 }
 
 // NewPublisher begins a term.
@@ -127,6 +144,21 @@ func (p *Publisher) Step(
 		return nil, nil
 	}
 	ledger, exists := LedgerIn(state.Records)
+	_, isUnproven := leadership.UnprovenIn(state.Records)
+	if isUnproven && exists && ledger.Latest.Version.Fence != p.fence {
+		return p.prove(now, state, contents, ledger)
+	}
+	if isUnproven && !exists {
+		return withoutRoll(), nil // A leader that knew no such mark has ended the roll.
+	}
+	return p.renew(now, state, contents, ledger)
+}
+
+// renew is Step for a log that may publish.
+func (p *Publisher) renew(
+	now time.Duration, state leadership.State, contents Contents, ledger Ledger,
+) (commit map[string][]byte, calls []Call) {
+	exists := state.Records[LedgerKey] != nil
 	isOwn := ledger.Latest.Version.Fence == p.fence
 	if isOwn && !ledger.IsSettled && p.maySettle(ledger.Latest, state, contents) {
 		return ledger.settling(), nil
@@ -141,7 +173,7 @@ func (p *Publisher) Step(
 	switch {
 	case len(next.Counted()) == 0 && exists:
 		// Every keeper is lost, and no node can succeed them, so the cluster has no roll again.
-		return map[string][]byte{LedgerKey: nil, leadership.HorizonKey: nil}, nil
+		return withoutRoll(), nil
 	case len(next.Counted()) == 0 || isPatient:
 		// There is nobody to send it to, or the last one may yet be settled.
 	case !isOwn || isOld || p.isOutdated(ledger.Latest, next, state):
@@ -200,6 +232,7 @@ func (p *Publisher) draft(
 		Former:          ledger.settledKeepers(),
 		Keepers:         last.Keepers,
 		Digest:          contents.Digest,
+		Decisions:       contents.Decisions,
 		Exclusions:      ledger.nextExclusions(contents.ExclusionsDigest, state.Index),
 		SinceID:         last.SinceID,
 		AwaitsWitnesses: contents.AwaitsWitnesses,
@@ -328,6 +361,9 @@ func (p *Publisher) Answered(now time.Duration, node uint64, answer *Answer) {
 	}
 	if !c.hasAnswered && c.offered != (Version{}) {
 		c.nextCallAt = now // The first offer came without the records, which it may lack.
+	}
+	if p.proof != nil {
+		p.proof.hear(now, node, *answer)
 	}
 	c.hasAnswered = true
 	holding := answer.Holding

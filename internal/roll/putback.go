@@ -1,11 +1,9 @@
 package roll
 
-// Members whose disks are all put back see only a power cut, and go on from a log that has lost
-// entries. The keepers can tell, since a roll is committed before they are sent it.
-//
-// The floors keep such a group's timestamps and IDs in order, and stopping it would bring back no
-// rule or setting. So it is refused only if its roll would erase an exclusion: a rebuild, a node's
-// removal or a revocation. It then stops at its old horizon, and a restore regains those.
+// A leader finds out by itself that its log was put back (proof.go), unless the keepers that it
+// hears were put back too, or it is of a release that does not ask them. So each keeper also guards
+// its own roll. It refuses one that would erase an exclusion: a rebuild, a node's removal or a
+// revocation. A restore can then regain those.
 
 // Exclusions says when a generation's exclusions last changed.
 type Exclusions struct {
@@ -24,7 +22,7 @@ func (l Ledger) nextExclusions(digest string, index uint64) Exclusions {
 	}
 	if digest != next.Digest {
 		next.Digest = digest
-		next.Index = index
+		next.Index = max(index, next.Index+1) // The last roll may be from a log that was longer.
 	}
 	return next
 }

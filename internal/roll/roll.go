@@ -59,7 +59,10 @@ type Roll struct {
 
 	// Digest is that of the records that the roll carries.
 	Digest string `json:"digest"`
-	// Exclusions dates the part of them that must never be undone.
+	// Decisions is a digest of all in the log that only an operator may give up, whether the roll
+	// carries it or not: members, nodes, rules, settings, safe points and the like.
+	Decisions string `json:"decisions,omitempty"`
+	// Exclusions dates the part of the records that must never be undone.
 	Exclusions Exclusions `json:"exclusions,omitzero"`
 	// SinceID is an ID from when the cluster began to keep a roll. The records know of every
 	// rebuild with a higher ballot.

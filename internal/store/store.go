@@ -105,8 +105,7 @@ func Run(ctx context.Context, config Config) error { return newServer(config).ru
 func newServer(config Config) *server {
 	s := &server{Config: config, coordinator: coord.New(config.dialer(trust.Member),
 		config.Coordinators), ranges: new(ranges)}
-	s.keeper = rollkeeper.New(config.Identity, config.Machine.Now, config.Machine.Wall,
-		whoseDatabase)
+	s.keeper = rollkeeper.New(config.Identity, config.Machine, whoseDatabase)
 	return s
 }
 

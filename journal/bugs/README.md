@@ -36,6 +36,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## Members with old disks or memory
 
 - [boot-dir-on-disk](boot-dir-on-disk.md): a rollback marker that was put back with its disk verified that disk.
+- [boot-dir-put-back](boot-dir-put-back.md): a boot directory on the data's volume verified an old disk.
 - [leader-put-back-quickly](leader-put-back-quickly.md): a leader that is put back within a second gives old timestamps.
 - [members-rolled-back](members-rolled-back.md): members that are all put back to one snapshot repeat IDs, and are not obeyed.
 - [memory-rolled-back](memory-rolled-back.md): a member that is put back with its memory loses commits, and time goes back.
@@ -44,6 +45,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [outgrown-peers](outgrown-peers.md): a founder on an old disk leads a second group.
 - [overwritten-roll](overwritten-roll.md): members on old disks replaced the keepers' roll.
 - [pause-hides-rollback](pause-hides-rollback.md): two kinds of pause hid a member that was put back.
+- [put-back-beside-restart](put-back-beside-restart.md): a member that was put back beside a restarted peer sent timestamps back.
 - [put-back-earlier-process](put-back-earlier-process.md): a follower panics if it is put back to before its last restart.
 - [put-back-never-exits](put-back-never-exits.md): a process whose VM was put back never exits if its log is blocked.
 - [put-back-successors-clock](put-back-successors-clock.md): a voter that is put back takes the successor's time, and supports the deposed leader.
@@ -53,13 +55,16 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [reboot-beside-cut-link](reboot-beside-cut-link.md): a rebooted member gets no vote while its link to the leader is cut.
 - [reboot-beside-full-disk](reboot-beside-full-disk.md): a reboot beside a member with a full disk stops the group until an operator acts.
 - [regroup-beside-cut-link](regroup-beside-cut-link.md): after a power cut, one cut link keeps three running members from electing a leader.
+- [regroup-ignores-later-roll](regroup-ignores-later-roll.md): members regrouped on a log that the keepers knew to be old, and lost a confirmed hold.
 - [restart-hides-terms](restart-hides-terms.md): a member that is put back with its memory, and then restarted, lets a fence repeat.
 - [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
+- [stale-majority-recovers-itself](stale-majority-recovers-itself.md): two members that knew their disks to be stale recovered by themselves, and lost a hold.
 - [two-old-while-growing](two-old-while-growing.md): two old disks of five lose commits while only three members vote.
 
 ## `recover` and `restore`
 
 - [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.
+- [disk-backups-look-alike](disk-backups-look-alike.md): `backup --data` printed the same time for an older log.
 - [disk-lost-across-restore](disk-lost-across-restore.md): after a slow restore, the ranges of a lost disk wait for an operator.
 - [first-node-after-restore](first-node-after-restore.md): the first storage node cannot join a restored cluster.
 - [forgotten-dead-node](forgotten-dead-node.md): one dead node that a restore forgot stops all its ranges.
@@ -68,6 +73,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [ids-outrun-their-floor](ids-outrun-their-floor.md): large splits took IDs faster than their floor grew.
 - [lone-recovery-wrong-date](lone-recovery-wrong-date.md): one wrong date at a reboot moved a group of one 300 days ahead.
 - [member-add-retry-not-durable](member-add-retry-not-durable.md): a repeated `member add` succeeded before the change was saved.
+- [interrupted-recover-strands-group](interrupted-recover-strands-group.md): after an interrupted `recover`, timestamps stopped, and running it again was refused.
+- [keepers-forget-promise](keepers-forget-promise.md): keepers on old disks forgot a recovery's promise, and two groups gave timestamps.
 - [name-reused-after-restore](name-reused-after-restore.md): a restore forgot which names had been removed.
 - [named-survivor](named-survivor.md): a restore serves old data after a true `--switched-off`.
 - [no-witness-left](no-witness-left.md): old data is served once every witness of the newer data is gone.
@@ -96,6 +103,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-revocations](restore-revocations.md): a restore lets a certificate back in that was revoked after the backup.
 - [restore-slow-clocks](restore-slow-clocks.md): timestamps go back if every machine has a slow clock at a restore.
 - [restored-node-stops-gc](restored-node-stops-gc.md): a dead node that was newer than the backup passed for TiKV, and stopped garbage collection.
+- [restore-trusts-abandoned-roll](restore-trusts-abandoned-roll.md): a second restore believed a roll that nobody had renewed.
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
 - [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.
@@ -103,6 +111,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [shut-out-on-roll](shut-out-on-roll.md): a second rebuild could let in the nodes that the first gave up.
 - [stale-voucher](stale-voucher.md): a member that knew its disk to be old vouched for a recovery.
 - [unattended-recovery-lowers-safe-point](unattended-recovery-lowers-safe-point.md): the safe point went down after the group had recovered by itself.
+- [two-recovers-both-succeed](two-recovers-both-succeed.md): two runs of `recover` both reported success.
 - [uncommitted-first-roll](uncommitted-first-roll.md): a recovery trusts a first roll that bound nobody.
 - [undrained-retired-node](undrained-retired-node.md): after a restore, `drain --cancel` kept a node that takes no replica.
 - [unmounted-newcomer](unmounted-newcomer.md): after a restore, an empty node kept a newer node from its own address.

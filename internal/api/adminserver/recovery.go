@@ -11,7 +11,9 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // found asks this member to found a new cluster. It returns before that cluster has a leader.
@@ -104,8 +106,11 @@ func (s *Server) carryOut(
 	// interrupted, so the context no longer follows the request's.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), survey.TimeForPromises())
 	defer cancel()
-	err := s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
-		survey.Survivors(plan.Cluster))
+	promise := s.member.Promise
+	if survey.IsStranded(self) {
+		promise = s.member.PromiseDespiteLeader
+	}
+	err := promise(ctx, plan.Cluster, surveyed, plan.Generation, survey.Survivors(plan.Cluster))
 	if err != nil {
 		return plan, httpjson.AsRefusal(err)
 	}
@@ -116,9 +121,10 @@ func (s *Server) carryOut(
 		})
 	if err == nil {
 		time.Sleep(plan.Wait)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery.PromiseTimeout)
-		defer cancel()
-		err = s.member.Recover(ctx, plan.State, plan.Term)
+		err = s.beginGeneration(context.WithoutCancel(ctx), survey, plan)
+	}
+	if errors.Is(err, errUnsettled) {
+		return plan, err
 	}
 	if err != nil && !errors.Is(err, leadership.ErrOvertaken) {
 		return plan, fmt.Errorf("the old group has been ended, but the new one has not begun: %v; "+
@@ -127,3 +133,36 @@ func (s *Server) carryOut(
 	}
 	return plan, httpjson.AsRefusal(err)
 }
+
+// beginGeneration returns once the new generation has a leader and a settled roll. Only the roll
+// shows that no later recovery has had the keepers' promises meanwhile.
+func (s *Server) beginGeneration(
+	ctx context.Context, survey recovery.Survey, plan recovery.Plan,
+) error {
+	const pollEvery = 20 * time.Millisecond
+	const pollsPerSurvey = 50
+	isOvertaken := func() bool { return survey.AskAgain(ctx, s.dialer).HasOvertaken(plan.State) }
+	if plan.HasRoll && plan.Wait > 0 && isOvertaken() {
+		return leadership.ErrOvertaken // This spares the cluster a leader that could never serve.
+	}
+	ctx, cancel := context.WithTimeout(ctx, survey.TimeForPromises())
+	defer cancel()
+	if err := s.member.Recover(ctx, plan.State, plan.Term); err != nil {
+		return err
+	}
+	for polls := 1; !roll.Covers(s.member.State(), 0); polls++ {
+		if polls%pollsPerSurvey == 0 && isOvertaken() {
+			return leadership.ErrOvertaken
+		}
+		if !machine.Sleep(ctx, pollEvery) {
+			return errUnsettled
+		}
+	}
+	if s.member.State().Generation != plan.Generation {
+		return leadership.ErrOvertaken
+	}
+	return nil
+}
+
+var errUnsettled = errors.New("the new group has begun, but gives no timestamps until the " +
+	"storage nodes have stored its roll: see `meridian status`")

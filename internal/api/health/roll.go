@@ -5,12 +5,15 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 const rollRemedy = "start the storage nodes, and let the members reach them; if their disks are " +
 	"lost for good, see `meridian range recover --dry-run`; if they have promised a later " +
 	"`meridian restore` or `recover`, stop these members, and use that one's, or run it again; " +
-	"if the members' disks were put back, take a backup, stop the members, and restore it"
+	"if their logs say that they refuse the roll, take a backup, stop the members, and restore it"
+
+const outdatedRemedy = roll.OutdatedRemedy
 
 // leaderStatus is zero if there is no leader.
 func (o *Overview) leaderStatus() Status {
@@ -27,8 +30,13 @@ func (o *Overview) horizon() leadership.HorizonState { return o.leaderStatus().H
 // horizonReached makes a check for the given state of timestamps.
 func horizonReached(timestamps availability.Availability, text string) check {
 	return func(o *Overview, _ time.Time) string {
-		if o.horizon() != leadership.AtHorizon || o.Timestamps != timestamps {
+		if o.horizon() != leadership.AtHorizon || o.Timestamps != timestamps || o.isOutdated() {
 			return ""
+		}
+		if o.leaderStatus().Unproven != nil {
+			return text + "; the members have restarted or lost touch, so over half of its " +
+				"keepers must first vouch for their log, which can take 40 s if clocks disagree " +
+				"or disks were put back"
 		}
 		return text
 	}
@@ -40,4 +48,16 @@ func inReserve(o *Overview, _ time.Time) string {
 	}
 	return "too few storage nodes have stored the latest roll, so the time in timestamps stands " +
 		"still, and they stop if any member fails or the reserve ends"
+}
+
+func (o *Overview) isOutdated() bool {
+	mark := o.leaderStatus().Unproven
+	return mark != nil && mark.IsOutdated
+}
+
+func logOutdated(o *Overview, _ time.Time) string {
+	if !o.isOutdated() {
+		return ""
+	}
+	return "timestamps have stopped, because " + roll.OutdatedProblem
 }

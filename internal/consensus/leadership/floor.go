@@ -75,6 +75,7 @@ func (n *Node) takeFloors(restarted bool) {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
 		n.leading.idFloor = max(IDFloorAt(millis+FloorMarginMillis), n.state.CreptID(millis))
 		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
+		n.markUnproven(restarted && n.knows.floorMillis == 0)
 	}
 }
 

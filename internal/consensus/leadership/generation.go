@@ -66,6 +66,15 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 	return nil
 }
 
+// Resign gives up this member's voter ID, and so its leader. Promise can then end a group that has
+// a leader, and yet can never serve again.
+func (n *Node) Resign(t Time) {
+	n.advanceTime(t)
+	if n.rejoin == nil {
+		n.resign(Unverified)
+	}
+}
+
 // Recover makes this member the only voter of the generation that it has promised. The others are
 // learners, which catch up and get their votes back like any new member.
 func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
@@ -117,6 +126,7 @@ func (n *Node) owesFirstPromise(m Message) bool {
 func (n *Node) leaveGeneration(cluster, later uint64) {
 	members := n.members()
 	n.hardState.Promised = later
+	n.hardState.WasIntact = n.hardState.WasIntact || !n.hardState.Stale
 	if !n.ownLog().Empty() {
 		n.writes.schedule()
 	}

@@ -136,6 +136,9 @@ func (n *Node) heardByMajorityAt() time.Duration {
 
 // grantsEnd is the moment of steady time from which this member grants no timestamps.
 func (n *Node) grantsEnd() time.Duration {
+	if n.isUnproven() {
+		return 0
+	}
 	if n.holdsApart() {
 		return min(n.endApart(), n.limitEnd())
 	}

@@ -143,7 +143,7 @@ func (n *Node) horizonState() HorizonState {
 	switch {
 	case h == nil:
 		return ""
-	case n.Now >= n.timestampsEnd():
+	case n.isUnproven() || n.Now >= n.timestampsEnd():
 		return AtHorizon
 	case n.clock.Millis(n.Now) >= h.Millis-ReserveMillis:
 		return InReserve

@@ -43,6 +43,8 @@ type HardState struct {
 	// Stale records that this disk was found to be out of date. Without it, a reboot would erase
 	// the rollback marker, and the disk would pass for merely unverified.
 	Stale bool `json:"lost,omitempty"`
+	// WasIntact says that the disk is Stale only because of its promise.
+	WasIntact bool `json:"was_intact,omitempty"`
 }
 
 // Write is one change to the log. The shell must do three things, in this order: sync it, move the
@@ -77,6 +79,11 @@ func (l Log) After(w Write) (Log, error) {
 
 // Empty says that the member has never belonged to a group, as far as its disk knows.
 func (l Log) Empty() bool { return l.Base.Cluster == 0 }
+
+// MayBeIntact is false if the disk is known to have lost what it stored in a generation, or before.
+func (l Log) MayBeIntact(generation uint64) bool {
+	return !l.Empty() && (!l.Stale || (l.WasIntact && l.Promised > generation))
+}
 
 func (l Log) lastIndex() uint64 { return l.Base.Index + uint64(len(l.Entries)) }
 

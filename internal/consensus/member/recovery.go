@@ -36,6 +36,16 @@ func (m *Member) Promise(
 	})
 }
 
+// PromiseDespiteLeader is Promise for a group that may have a leader, but can never serve again.
+func (m *Member) PromiseDespiteLeader(
+	ctx context.Context, cluster, surveyed, generation uint64, survivors leadership.Members,
+) error {
+	return m.call(ctx, func(t leadership.Time) error {
+		m.node.Resign(t)
+		return m.node.Promise(t, cluster, surveyed, generation, survivors)
+	})
+}
+
 // Recover starts the promised generation from this member, and waits until it has a leader.
 func (m *Member) Recover(ctx context.Context, state leadership.State, aboveTerm uint64) error {
 	err := m.call(ctx, func(t leadership.Time) error { return m.node.Recover(t, state, aboveTerm) })

@@ -283,6 +283,20 @@ func (t *Term) advanceIDs(ctx context.Context, floor, n uint64) (last uint64, er
 	return last, nil
 }
 
+// RaiseFloors is that of leadership.Node, and raises the IDs too.
+func (t *Term) RaiseFloors(ctx context.Context, floors leadership.Floors) error {
+	if err := t.RaiseIDs(ctx, floors.ID()); err != nil {
+		return err
+	}
+	return t.member.call(ctx, func(now leadership.Time) error {
+		if t.member.published.Load().term != t {
+			return ErrNotLeader
+		}
+		t.member.node.RaiseFloors(now, floors)
+		return nil
+	})
+}
+
 // HearKeepersClock is that of leadership.Node. It does nothing if the context has ended.
 func (t *Term) HearKeepersClock(ctx context.Context, millis int64) {
 	_ = t.member.call(ctx, func(now leadership.Time) error {

@@ -22,9 +22,10 @@ const (
 	// detourPath is where a member passes an offer on, for a leader that cannot reach the keeper.
 	detourPath = "/placement/roll/v1"
 	// An offer takes the detours too if it has had no answer for detourAfter.
-	detourAfter    = 500 * time.Millisecond
-	callTimeout    = 3 * time.Second
-	maxAnswerBytes = 4 << 10
+	detourAfter = 500 * time.Millisecond
+	callTimeout = 3 * time.Second
+	// An answer may show a roll with its records, which take under 1 KiB for a usual node.
+	maxAnswerBytes = 16 << 20
 )
 
 // detour is the body of a call to detourPath.

@@ -102,17 +102,26 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 				return
 			}
 			p.announce()
+			if commit[leadership.UnprovenKey] != nil {
+				slog.Error("the group does not serve", "why", placement.ErrOutdated)
+			}
 			millis, known := publisher.KeepersClock(p.dialer.Machine.Now(), p.member.State())
 			if known {
 				term.HearKeepersClock(ctx, millis)
 			}
 			continue
 		}
+		if floors := publisher.WantedFloors(); floors != nil {
+			if term.RaiseFloors(ctx, *floors) != nil {
+				return
+			}
+		}
 		for _, call := range calls {
 			var offer pdext.Offer
 			offer.Addressee = pdext.Addressee{Cluster: state.Cluster, Node: call.Node.ID}
 			offer.Signed = signer.sign(p.dialer, call.Offer)
 			offer.Records = call.Records
+			offer.ShowAfter = call.ShowAfter
 			go func() {
 				select {
 				case answers <- answer{call.Node.ID, p.caller.offer(ctx, call.Node, offer)}:
@@ -122,6 +131,7 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 		}
 		select {
 		case a := <-answers:
+			p.openRoll(a.reply)
 			publisher.Answered(p.dialer.Machine.Now(), a.node, a.reply)
 		case <-p.wake:
 		case <-ticker.C:
@@ -130,6 +140,16 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// openRoll sets the Roll of a reply, if a member has signed what that shows.
+func (p *Pusher) openRoll(reply *roll.Answer) {
+	if reply == nil || reply.Signed == nil {
+		return
+	}
+	if r, err := pdext.OpenRoll(p.dialer.Identity, reply.Signed); err == nil {
+		reply.Roll = &r
 	}
 }
 
@@ -229,6 +249,9 @@ func (p *Pusher) AwaitDurable(ctx context.Context, fence leadership.Fence) error
 	if roll.Covers(state, state.Index) {
 		return nil // The cluster keeps no roll.
 	}
+	if _, isUnproven := leadership.UnprovenIn(state.Records); isUnproven {
+		return p.await(ctx, term, state.Index)
+	}
 	if len(state.Members) < 3 {
 		// One old disk is half of such a group, which is beyond the promises. The roll covers it
 		// all the same, unless the keepers are away.
@@ -260,6 +283,9 @@ func (p *Pusher) await(ctx context.Context, term *member.Term, index uint64) err
 		if state := p.member.State(); roll.Covers(state, index) && p.leads(term) {
 			return nil
 		}
+		if p.isOutdated() {
+			return placement.ErrOutdated
+		}
 		select {
 		case p.wake <- struct{}{}:
 		default: // It has been woken already.
@@ -272,6 +298,11 @@ func (p *Pusher) await(ctx context.Context, term *member.Term, index uint64) err
 			return ctx.Err()
 		}
 	}
+}
+
+func (p *Pusher) isOutdated() bool {
+	mark, _ := leadership.UnprovenIn(p.member.State().Records)
+	return mark.IsOutdated
 }
 
 // HearsEveryMember is that of placement.Settler.

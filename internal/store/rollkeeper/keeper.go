@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/roll"
@@ -41,8 +42,7 @@ type header struct {
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	identity *trust.Identity
-	now      func() time.Duration
-	wall     func() time.Time
+	machine  *machine.Machine
 	// whose reads which node a database belongs to.
 	whose func(*pebble.DB) pdext.Addressee
 
@@ -50,34 +50,39 @@ type Keeper struct {
 	// db is nil unless it is open. It has had its roll since storedAt at the latest.
 	db       *pebble.DB
 	storedAt time.Duration
+	// marker is nil until a call has needed it since db was opened.
+	marker *marker
 	// warnedOf is the last leader whose log was found to have lost entries.
 	warnedOf leadership.Fence
 }
 
 // New returns a keeper that has no disk yet.
 func New(
-	identity *trust.Identity, now func() time.Duration, wall func() time.Time,
-	whose func(*pebble.DB) pdext.Addressee,
+	identity *trust.Identity, m *machine.Machine, whose func(*pebble.DB) pdext.Addressee,
 ) *Keeper {
-	return &Keeper{identity: identity, now: now, wall: wall, whose: whose}
+	return &Keeper{identity: identity, machine: m, whose: whose}
 }
 
 // Use gives the keeper an open database, or takes it away if db is nil.
 func (k *Keeper) Use(db *pebble.DB) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.marker != nil {
+		_ = k.marker.file.Close() // It is in memory, so nothing can be lost.
+		k.marker = nil
+	}
 	k.db = db
-	k.storedAt = k.now()
+	k.storedAt = k.machine.Now()
 }
 
 // Handle adds the keeper's paths to the node's HTTP server.
 func (k *Keeper) Handle(mux *http.ServeMux) {
-	mux.Handle("PUT "+pdext.OfferPath, handler(k.wall, k.take, trust.Member))
-	mux.Handle("PUT "+pdext.PromisePath, handler(k.wall, k.promise, trust.Member, trust.Admin))
+	mux.Handle("PUT "+pdext.OfferPath, handler(k.take, trust.Member))
+	mux.Handle("PUT "+pdext.PromisePath, handler(k.promise, trust.Member, trust.Admin))
 }
 
 func handler[Request any](
-	wall func() time.Time, do func(Request) (roll.Holding, error), roles ...trust.Role,
+	do func(Request) (roll.Answer, error), roles ...trust.Role,
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if caller := trust.CallerFrom(r.Context()); !caller.Is(roles...) {
@@ -86,34 +91,50 @@ func handler[Request any](
 			return
 		}
 		var request Request
-		var holding roll.Holding
+		var answer roll.Answer
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pdext.MaxOfferBytes)).Decode(&request)
 		if err == nil && trust.CallerFrom(r.Context()).Role == trust.Admin {
 			err = port.HTTPActionOf(r).Begin(r.Context(), fmt.Sprintf("%+v", request))
 		}
 		if err == nil {
-			holding, err = do(request)
+			answer, err = do(request)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(roll.Answer{Holding: holding, WallMillis: wall().UnixMilli()})
+		_ = json.NewEncoder(w).Encode(answer)
 	}
 }
 
-// take stores a roll if it may, and has the records for it.
-func (k *Keeper) take(offer pdext.Offer) (roll.Holding, error) {
+func (k *Keeper) take(offer pdext.Offer) (roll.Answer, error) {
+	answer, err := k.store(offer)
+	isWanted := offer.ShowAfter != (roll.Version{}) && offer.ShowAfter.Before(answer.Version)
+	if err != nil || !isWanted {
+		return answer, err
+	}
+	kept, err := k.Kept()
+	if kept != nil {
+		answer.Signed = kept.Signed
+		answer.Records = kept.Records
+	}
+	return answer, err
+}
+
+// store stores a roll if it may, and has the records for it.
+func (k *Keeper) store(offer pdext.Offer) (roll.Answer, error) {
 	if offer.Signed == nil {
 		return k.update(offer.Addressee, func(*header, *pebble.Batch) error { return nil })
 	}
 	offered, err := pdext.OpenRoll(k.identity, offer.Signed)
 	if err != nil {
-		return roll.Holding{}, err
+		return roll.Answer{}, err
 	}
 	return k.update(offer.Addressee, func(h *header, batch *pebble.Batch) error {
-		k.warnOfLoss(h.Holding, offered)
-		if offered.Cluster != offer.Cluster || !h.Accepts(offered) {
+		held := k.marker.holding
+		k.warnOfLoss(held, offered)
+		isLost := k.marker.exposes(h.Holding) && offered.Version == held.Version
+		if offered.Cluster != offer.Cluster || !(held.Accepts(offered) || isLost) {
 			return nil
 		}
 		if h.Digest != offered.Digest {
@@ -126,7 +147,7 @@ func (k *Keeper) take(offer pdext.Offer) (roll.Holding, error) {
 		}
 		h.Holding = h.With(offered)
 		h.Signed = offer.Signed
-		k.storedAt = k.now()
+		k.storedAt = k.machine.Now()
 		return set(batch, headerKey, h)
 	})
 }
@@ -148,48 +169,88 @@ func (k *Keeper) warnOfLoss(held roll.Holding, offered roll.Roll) {
 	k.warnedOf = offered.Version.Fence
 }
 
-func (k *Keeper) promise(p pdext.Promise) (roll.Holding, error) {
-	return k.update(p.Addressee, func(h *header, batch *pebble.Batch) error {
-		if p.Generation <= h.Promised {
-			return nil
-		}
-		h.Promised = p.Generation
-		return set(batch, headerKey, h)
-	})
+func (k *Keeper) promise(p pdext.Promise) (roll.Answer, error) {
+	return k.update(p.Addressee, promising(p.Generation))
 }
 
-// update syncs whatever change adds to the batch, and returns the header as change has left it.
+// promising returns the change that makes a promise.
+func promising(generation uint64) func(*header, *pebble.Batch) error {
+	return func(h *header, batch *pebble.Batch) error {
+		if generation <= h.Promised {
+			return nil
+		}
+		h.Promised = generation
+		return set(batch, headerKey, h)
+	}
+}
+
+// update syncs whatever change adds to the batch, and answers with what change has left.
 func (k *Keeper) update(
 	to pdext.Addressee, change func(*header, *pebble.Batch) error,
-) (roll.Holding, error) {
+) (roll.Answer, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var h header
+	self, h, err := k.load()
+	if err != nil {
+		return roll.Answer{}, err
+	}
+	if self != to || self.Node == 0 {
+		return roll.Answer{}, fmt.Errorf("this is node %d of cluster %d", self.Node, self.Cluster)
+	}
+	err = k.write(&h, change)
+	return roll.Answer{
+		Holding:    h.Holding,
+		WallMillis: k.machine.Wall().UnixMilli(),
+		Age:        k.machine.Now() - k.storedAt,
+		HasOldDisk: k.marker.exposes(h.Holding),
+	}, err
+}
+
+// load reads the header. Unless the disk has no node yet, it opens the marker, and gives the disk
+// back any promise that it has lost. The caller holds mu.
+func (k *Keeper) load() (self pdext.Addressee, h header, err error) {
 	if err := k.get(headerKey, &h); err != nil {
-		return roll.Holding{}, err
+		return self, h, err
 	}
-	if self := k.whose(k.db); self != to || self.Node == 0 {
-		return roll.Holding{}, fmt.Errorf("this is node %d of cluster %d", self.Node, self.Cluster)
+	self = k.whose(k.db)
+	if self.Node == 0 {
+		return self, h, nil
 	}
+	if k.marker == nil {
+		k.marker, err = openMarker(k.machine, self)
+		if err != nil {
+			return self, h, err
+		}
+	}
+	err = k.write(&h, promising(k.marker.holding.Promised))
+	return self, h, err
+}
+
+// write syncs a change, and then moves the marker. The caller holds mu.
+func (k *Keeper) write(h *header, change func(*header, *pebble.Batch) error) error {
 	batch := k.db.NewBatch()
 	defer batch.Close()
-	err := change(&h, batch)
+	err := change(h, batch)
 	if err == nil && !batch.Empty() {
 		err = batch.Commit(pebble.Sync)
 	}
-	return h.Holding, err
+	if err != nil {
+		return err
+	}
+	return k.marker.cover(h.Holding)
 }
 
 // Kept returns nil if the node has neither stored a roll nor made a promise.
 func (k *Keeper) Kept() (*pdext.KeptRoll, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var h header
-	if err := k.get(headerKey, &h); err != nil || h.Holding == (roll.Holding{}) {
+	self, h, err := k.load()
+	if err != nil || self.Node == 0 || k.marker.holding == (roll.Holding{}) {
 		return nil, err
 	}
-	kept := &pdext.KeptRoll{Promised: h.Promised, Age: k.now() - k.storedAt}
+	kept := &pdext.KeptRoll{Promised: h.Promised, Age: k.machine.Now() - k.storedAt}
 	kept.Signed = h.Signed
+	kept.HasOldDisk = k.marker.exposes(h.Holding)
 	return kept, k.get(recordsKey, &kept.Records)
 }
 

@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -32,8 +32,9 @@ type node struct {
 
 func newNode(t *testing.T) *node {
 	n := &node{t: t, authority: trusttest.New(t), fs: vfs.NewCrashableMem()}
-	n.Keeper = New(n.authority.Identity(trust.Store, "store1"), func() time.Duration { return 0 },
-		time.Now,
+	host := machine.Real()
+	host.BootDir = t.TempDir()
+	n.Keeper = New(n.authority.Identity(trust.Store, "store1"), host,
 		func(*pebble.DB) pdext.Addressee { return self })
 	n.cutPower()
 	return n
@@ -114,4 +115,36 @@ func TestOnlyMembersAndAdminsCanEndAGeneration(t *testing.T) {
 			t.Errorf("a %s gets the answers %d and %d", role, promised, offered)
 		}
 	}
+}
+
+// The disk is put back, and the machine does not reboot.
+func TestAKeeperOnAnOldDiskIsBoundByWhatItForgot(t *testing.T) {
+	n := newNode(t)
+	first := n.offer(trust.Member, 1, 5)
+	first.Records = records
+	n.mustHold(5, first, "at first")
+	old := n.fs.CrashClone(vfs.CrashCloneCfg{})
+	putBack := func() {
+		n.fs = old
+		n.cutPower()
+	}
+
+	n.mustHold(7, n.offer(trust.Member, 1, 7), "after a later roll")
+	putBack()
+	n.mustHold(5, n.offer(trust.Member, 1, 6), "after a roll below the one that it forgot")
+	if kept, err := n.Kept(); err != nil || !kept.HasOldDisk {
+		t.Errorf("it vouches for an old roll: %+v (%v)", kept, err)
+	}
+	n.mustHold(7, n.offer(trust.Member, 1, 7), "after the roll that it forgot")
+	if kept, err := n.Kept(); err != nil || kept.HasOldDisk {
+		t.Errorf("it has caught up, and tells a recovery %+v (%v)", kept, err)
+	}
+
+	n.put(trust.Admin, pdext.PromisePath, pdext.Promise{Addressee: self, Generation: 3})
+	putBack()
+	n.mustHold(5, n.offer(trust.Member, 1, 8), "after a promise that it forgot")
+	n.machine.BootDir = t.TempDir()
+	n.cutPower()
+	n.mustHold(5, n.offer(trust.Member, 1, 8), "after that and a reboot")
+	n.mustHold(1, n.offer(trust.Member, 3, 1), "in the generation that it has promised")
 }

@@ -47,8 +47,7 @@ func startProcess(home Machine, cluster, node uint64) *process {
 	whose := func(*pebble.DB) pdext.Addressee {
 		return pdext.Addressee{Cluster: cluster, Node: node}
 	}
-	keeper := rollkeeper.New(home.Dialer.Identity, home.Dialer.Machine.Now,
-		home.Dialer.Machine.Wall, whose)
+	keeper := rollkeeper.New(home.Dialer.Identity, home.Dialer.Machine, whose)
 	mux := http.NewServeMux()
 	keeper.Handle(mux)
 	p.web = port.NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -89,15 +89,14 @@ func TestKeepersRefuseMembersThatArePutBackBeforeARevocation(t *testing.T) {
 	}
 	s.reboot(s.Members...)
 	s.findLeader()
-	s.awaitLog(s.Stores[0], "refusing the roll", 1)
-	s.awaitSaying(`"horizon-reached"`, "were put back")
+	s.awaitSaying(`"log-outdated"`, "were put back")
 	briefly, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	if got, err := dialOnly(t, s.Cluster, s.Addrs()).Timestamp(briefly); err == nil {
 		t.Errorf("the group gave the timestamp %d", got)
 	}
 
-	// This is the remedy that status gives.
+	// A restore regains the revocation, even from a backup of the log that has lost it.
 	backup := s.backUp()
 	for _, n := range s.Members {
 		s.must(n.Wipe())

@@ -153,3 +153,30 @@ func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
 		return nil
 	})
 }
+
+// Both survivors reach the keepers, but not each other.
+func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
+	s := startKept(t, 3, false)
+	first := s.Members[0]
+	second := s.Members[1]
+	s.Members[2].Kill()
+	cluster.Partition([]*cluster.Node{first}, []*cluster.Node{second})
+	recoverAt := func(n *cluster.Node, flag string) error {
+		_, err := labtest.Run(t, n.OnMachine("recover", flag, "--addr", n.Addr)...)
+		return err
+	}
+	labtest.Await(t, func() error { return recoverAt(first, "--dry-run") })
+	outcome := make(chan error, 1)
+	go func() { outcome <- recoverAt(first, "--yes") }()
+	labtest.Await(t, func() error {
+		if labtest.Status(t, s.Cluster, first).Generation == 1 {
+			return errors.New("the first run has yet to begin")
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // If the keepers are slower to promise, it only fails sooner.
+	s.must(recoverAt(second, "--yes"))
+	if <-outcome == nil {
+		t.Error("both runs report success")
+	}
+}

@@ -108,8 +108,10 @@ func (p *pusher) step() {
 		p.pending = nil
 	}
 	state := m.node.State()
-	if p.pending != nil && !bytes.Equal(state.Records[roll.LedgerKey], p.pending[roll.LedgerKey]) {
-		return
+	for key, value := range p.pending {
+		if !bytes.Equal(state.Records[key], value) {
+			return
+		}
 	}
 	if p.pending != nil {
 		if millis, known := p.publisher.KeepersClock(m.monotonic(), state); known {
@@ -124,6 +126,9 @@ func (p *pusher) step() {
 	p.pending, calls = p.publisher.Step(m.monotonic(), state, contents)
 	if p.pending != nil {
 		p.propose(p.publisher)
+	}
+	if floors := p.publisher.WantedFloors(); floors != nil {
+		m.Do(func(n *leadership.Node, t leadership.Time) { n.RaiseFloors(t, *floors) })
 	}
 	for _, call := range calls {
 		p.call(p.publisher, call)
@@ -167,9 +172,19 @@ func (p *pusher) call(from *roll.Publisher, call roll.Call) {
 			k.store(w.now, call)
 		}
 		if isReached && delay < pushTimeout && m.life == life {
-			answer(w.Latency, &roll.Answer{Holding: k.disk.Holding, WallMillis: k.wallMillis(w)})
+			answer(w.Latency, k.answer(w, call))
 		}
 	})
+}
+
+func (k *keeper) answer(w *World, call roll.Call) *roll.Answer {
+	a := &roll.Answer{Holding: k.disk.Holding, WallMillis: k.wallMillis(w), Age: w.now - k.storedAt}
+	if call.ShowAfter != (roll.Version{}) && call.ShowAfter.Before(k.disk.Version) {
+		held, _ := pdext.OpenRoll(nil, k.disk.Signed) // That only unwraps it.
+		a.Roll = &held
+		a.Records = k.disk.Records
+	}
+	return a
 }
 
 func (k *keeper) store(now time.Duration, call roll.Call) {

@@ -113,6 +113,9 @@ func (r recoveryRun) promise(survey recovery.Survey) {
 	}
 	surveyed := survey.Members[self.Addr].Status.Generation
 	r.asked.Do(func(n *leadership.Node, t leadership.Time) {
+		if survey.IsStranded(self.Addr) {
+			n.Resign(t)
+		}
 		err = n.Promise(t, plan.Cluster, surveyed, plan.Generation, survey.Survivors(plan.Cluster))
 	})
 	if err != nil {

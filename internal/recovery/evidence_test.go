@@ -1,0 +1,61 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// A generation that knew of no roll has served past the horizon, and the clocks are slow.
+func TestARollThatALaterGenerationHasAbandonedBoundsNothing(t *testing.T) {
+	const written = horizon + 15_000
+	for witnesses, isBelieved := range map[int]bool{1: false, 2: true} {
+		k := newKeepers(t)
+		for addr, n := range k.Nodes {
+			n.Timestamp = node(now, written).Timestamp
+			if addr <= fmt.Sprint(witnesses) {
+				n.Fence.Generation = k.roll.Version.Fence.Generation + 1
+			}
+		}
+		p, err := k.Restoration(backup, members, now)
+		if err != nil || (p.Timestamp.Millis() > written) != isBelieved {
+			t.Errorf("on the word of %d certificates, the floor is %d ms from a write (%v)",
+				witnesses, p.Timestamp.Millis()-written, err)
+		}
+	}
+}
+
+func TestKeepersWhoseDisksAreKnownToBeOldCannotHideARoll(t *testing.T) {
+	k := newKeepers(t)
+	k.Nodes["1"].Kept.HasOldDisk = true
+	if p, err := k.Restoration(backup, members, now); err != nil || !p.IsBounded {
+		t.Errorf("one old disk of three is not outlasted: %v", err)
+	}
+	k.Nodes["2"].Kept.HasOldDisk = true
+	_, err := k.Restoration(backup, members, now)
+	if _, isAsked := errors.AsType[*MayStillRunError](err); !isAsked {
+		t.Errorf("two old disks of three vouch for the roll: %v", err)
+	}
+}
+
+func TestAPlanSaysWhetherItsBackupIsKnownToLackAChange(t *testing.T) {
+	contents, err := new(placement.RollReader).Read(backup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for decisions, lacks := range map[string]bool{contents.Decisions: false, "later": true} {
+		k := newKeepers(t)
+		k.roll.Decisions = decisions
+		for addr := range k.Nodes {
+			k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
+		}
+		p, err := k.Restoration(backup, members, now)
+		if err != nil || strings.Contains(fmt.Sprint(p.Caveats), "the backup lacks") != lacks {
+			t.Errorf("with a lost change (%v), the plan has %q (%v)", lacks, p.Caveats, err)
+		}
+	}
+}
