@@ -1131,4 +1131,5 @@ The same reader found the new judge of `sites-leaders` as strict on voters, but 
 
 `TestKeepersRefuseMembersThatArePutBackBeforeARevocation` waited for a keeper to log its refusal, and for the warning `horizon-reached`. Such a leader [now offers no roll](bugs/regroup-ignores-later-roll.md),
 so the test waits for `log-outdated`. Its other assertions are unchanged. For the same reason `TestKeepersStopAGroupThatIsPutBackBeforeARevocation`, which is unchanged, no longer reaches the keepers' own guard.
-That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnExclusion`. This has yet to have its second reading.
+That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnExclusion`. A restored leader also raises a floor that is below the keepers' time, so the mutant
+"the floor ignores the horizon" passed `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder`, and is now caught by `TestARestoreTakesItsFloorsAndItsLossesFromTheRoll`. This has yet to have its second reading.

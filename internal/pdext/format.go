@@ -2,7 +2,10 @@ package pdext
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-const formatLevelField protowire.Number = 7012
+const (
+	formatLevelField protowire.Number = 7012
+	diskLevelField   protowire.Number = 7983
+)
 
 // appendFormatLevel adds a format level to the unknown fields of a registration or a heartbeat, or
 // of the answer to either. A node gives the newest level that it reads, and the coordinator gives

@@ -30,6 +30,8 @@ type Heartbeat struct {
 	Stamp incarnation.Stamp
 	// MaxFormatLevel is the newest level that the node reads.
 	MaxFormatLevel int
+	// DiskFormatLevel is the one that its disk has reached, or 0 if it does not say.
+	DiskFormatLevel uint64
 	// Consent is to a change of its notaries. Unreachable are the notaries and nominees that do not
 	// answer it, and Letters are what the coordinator is to pass on to them.
 	Consent     seats.Consent
@@ -54,6 +56,7 @@ func (h Heartbeat) Encode(header *pdpb.RequestHeader) *pdpb.StoreHeartbeatReques
 		addServing(r.Stats, h.Serving, h.ServingDigest)
 	}
 	r.XXX_unrecognized = appendFormatLevel(appendStamp(nil, h.Stamp), h.MaxFormatLevel)
+	r.XXX_unrecognized = append(r.XXX_unrecognized, field(diskLevelField, h.DiskFormatLevel)...)
 	addConsent(r, h.Consent)
 	addUnreachable(r, h.Unreachable)
 	r.XXX_unrecognized = appendLetters(r.XXX_unrecognized, h.Letters)
@@ -76,6 +79,7 @@ func DecodeHeartbeat(r *pdpb.StoreHeartbeatRequest) Heartbeat {
 		Letters:        lettersIn(r.XXX_unrecognized),
 		Leftovers:      leftoversIn(r.XXX_unrecognized),
 	}
+	read(r.XXX_unrecognized, diskLevelField, &h.DiskFormatLevel)
 	h.Serving, h.ServingDigest = servingOf(r.Stats)
 	read(r.XXX_unrecognized, leadersDigestField, &h.LeadersDigest)
 	return h

@@ -20,6 +20,9 @@ func (l *Leader) Heartbeat(
 	id := h.From()
 	err = l.besideLookups(func(*rangemap.Map) (err error) {
 		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
+		if node := l.nodes[id]; err == nil && node != nil {
+			node.DiskFormatLevel = h.DiskFormatLevel
+		}
 		return err
 	})
 	reply.FormatLevel = l.FormatLevel()

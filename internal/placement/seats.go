@@ -87,6 +87,9 @@ func (l *Leader) hasSeats(node *registry.Node) bool {
 
 // isNeededAsNotary says that a node which is leaving has yet to be replaced. It needs the map lock.
 func (l *Leader) isNeededAsNotary(id rangemap.NodeID) bool {
+	if node := l.nodes[id]; node != nil && node.DiskFormatLevel > uint64(l.FormatLevel()) {
+		return true // It may have seats that a restore has forgotten (level1_restored.go).
+	}
 	relieved := l.seats.relieved.Load()
 	return l.hasSeats(l.nodes[id]) && (relieved == nil || !(*relieved)[uint64(id)])
 }

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/trust/trusttest"
 )
 
 // A generation that knew of no roll has served past the horizon, and the clocks are slow.
@@ -57,5 +59,16 @@ func TestAPlanSaysWhetherItsBackupIsKnownToLackAChange(t *testing.T) {
 		if err != nil || strings.Contains(fmt.Sprint(p.Caveats), "the backup lacks") != lacks {
 			t.Errorf("with a lost change (%v), the plan has %q (%v)", lacks, p.Caveats, err)
 		}
+	}
+}
+
+func TestARefusalSaysWhyAKeeperThatAnswersDoesNotCount(t *testing.T) {
+	k := newKeepers(t)
+	k.identity = trusttest.New(t).Identity(trust.Admin, "operator")
+	withRoll := backup
+	withRoll.Records = roll.Inherit(backup, k.roll, nil)
+	_, err := k.Restoration(withRoll, members, now)
+	if !strings.Contains(fmt.Sprint(err), "put the old one back into ca.crt") {
+		t.Errorf("under a new authority, the restore ends with: %v", err)
 	}
 }

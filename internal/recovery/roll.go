@@ -96,6 +96,13 @@ func (s *Survey) followRolls(ctx context.Context, dialer port.Dialer) {
 	}
 }
 
+// These say why a keeper's answer does not count.
+const (
+	whyUnsigned = "its roll is not signed by a member that is still trusted; if the authority " +
+		"has been changed, put the old one back into ca.crt until the group serves"
+	whyOld = "its disk was put back; give it its newest disk, or stop it"
+)
+
 // rollCall is what the keepers' answers amount to.
 type rollCall struct {
 	// newest is zero if the cluster keeps no roll.
@@ -110,6 +117,8 @@ type rollCall struct {
 	witnesses []uint64
 	// needsNames says that the silent keepers could be the only ones that a removal has left.
 	needsNames bool
+	// unbelieved says, for each keeper that has answered in vain, why that was and what to do.
+	unbelieved map[uint64]string
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
@@ -149,6 +158,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	}
 	var answered, sound []uint64
 	var ages []time.Duration
+	c.unbelieved = map[uint64]string{}
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[addr]
@@ -162,11 +172,16 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		r, isTrue := rolls[addr]
 		isImpostor := !s.isNodeOf(*state, addr)
 		if isImpostor || (kept.Signed != nil && !isTrue) {
+			if !isImpostor {
+				c.unbelieved[n.Node] = whyUnsigned + s.ifItLies(addr)
+			}
 			continue
 		}
 		answered = append(answered, n.Node)
 		if !kept.HasOldDisk {
 			sound = append(sound, n.Node)
+		} else {
+			c.unbelieved[n.Node] = whyOld
 		}
 		if kept.Promised < s.promised {
 			c.unpromised = append(c.unpromised, addr)

@@ -20,11 +20,14 @@ type MayStillRunError struct {
 	// Names are all that Orders.SwitchedOff must have.
 	Names  []string
 	doubts []string
+	// unbelieved explains one keeper that is among them although it has answered.
+	unbelieved string
 }
 
 func (e *MayStillRunError) Error() string {
-	return fmt.Sprintf("%s: start what can be started, make sure that the rest is switched off, "+
+	text := fmt.Sprintf("%s: start what can be started, make sure that the rest is switched off, "+
 		"and add --switched-off %s", strings.Join(e.doubts, ", and "), strings.Join(e.Names, ","))
+	return e.unbelieved + text
 }
 
 // namesNode says whether the operator has named a storage node.
@@ -125,12 +128,22 @@ func (s Survey) checkSwitchedOff(
 		names = append(names, texts(c.Missing)...)
 	}
 	if len(doubts) > 0 {
-		return false, &MayStillRunError{slices.Concat(s.SwitchedOff, names), doubts}
+		return false, &MayStillRunError{slices.Concat(s.SwitchedOff, names), doubts, c.explain()}
 	}
 	// The survivors may be copies of members that still run. Those are a majority in a group of one
 	// or two, and in any that has few voters, as after a recovery. No log here need show that.
 	mayBeCopies := !s.isRestore && (c.IsConclusive || len(members) < 3)
 	return len(unnamed) > 0 || mayBeCopies, nil
+}
+
+// explain is empty if the missing keepers are all silent.
+func (c rollCall) explain() string {
+	for _, id := range c.Missing {
+		if why := c.unbelieved[id]; why != "" {
+			return fmt.Sprintf("storage node %d answers, but %s. As it is, ", id, why)
+		}
+	}
+	return ""
 }
 
 func describeNodes(state leadership.State, ids []uint64) (nodes []string) {

@@ -72,7 +72,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			surveyGo, "withoutWrites.Timestamp = 0", ""},
 		{"a guessed floor bounds time", inRecovery, "TestARollThatBegan", "below a true write",
 			surveyGo, "&& !c.newest.FloorWasGuessed", ""},
-		{"the floor ignores the horizon", inSim, "TestARestoreUnderSlowClocks", "P1",
+		{"the floor ignores the horizon", inRecovery, "TestARestoreTakesIts", "just above",
 			surveyGo, "return c.newest.HorizonMillis + 1 -", "return 0 *"},
 		{"a guessed floor is used at once", inSim, "TestASecondRecoveryStarts", "P1",
 			planGo, "if !call.IsConclusive {", "if false {"},

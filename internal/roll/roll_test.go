@@ -149,8 +149,7 @@ func (l *leader) answer(call Call) {
 	h := l.held[call.Node.ID]
 	r := call.Offer
 	if h != nil && r != nil && h.Accepts(*r) && (h.Digest == r.Digest || call.Records != nil) {
-		h.Version = r.Version
-		h.Digest = r.Digest
+		*h = h.With(*r)
 	}
 	var reply *Answer
 	if h != nil {

@@ -103,6 +103,7 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 	}
 	h.Stamp = *s.unansweredStamp
 	h.MaxFormatLevel = version.MaxFormatLevel
+	h.DiskFormatLevel = uint64(p.formatLevel())
 	h.Consent, h.after = p.notaries.BeforeHeartbeat()
 	h.Letters = p.notaries.LettersToSend(h.Unreachable)
 	h.toldBefore = p.toldCoordinator.Swap(h.Stamp.Writes)

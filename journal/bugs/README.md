@@ -78,6 +78,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [name-reused-after-restore](name-reused-after-restore.md): a restore forgot which names had been removed.
 - [named-survivor](named-survivor.md): a restore serves old data after a true `--switched-off`.
 - [no-witness-left](no-witness-left.md): old data is served once every witness of the newer data is gone.
+- [old-disks-overwrite-restore](old-disks-overwrite-restore.md): old members overwrote a restored directory.
 - [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
 - [old-majority-drops-long-pause](old-majority-drops-long-pause.md): a replaced majority woke from one pause, and gave lower timestamps.
 - [old-majority-drops-pauses](old-majority-drops-pauses.md): a replaced majority forgot its pauses, and gave lower timestamps.
@@ -91,6 +92,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
+- [restore-calls-running-nodes-silent](restore-calls-running-nodes-silent.md): after a change of authority, `restore` said to start nodes that ran.
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
 - [restore-floor](restore-floor.md): timestamps go back across a restore under slow wall clocks.
 - [restore-forgets-removal](restore-forgets-removal.md): a restore took back a node whose removal had been confirmed.
@@ -104,6 +106,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-slow-clocks](restore-slow-clocks.md): timestamps go back if every machine has a slow clock at a restore.
 - [restored-node-stops-gc](restored-node-stops-gc.md): a dead node that was newer than the backup passed for TiKV, and stopped garbage collection.
 - [restore-trusts-abandoned-roll](restore-trusts-abandoned-roll.md): a second restore believed a roll that nobody had renewed.
+- [restore-undoes-finalizing](restore-undoes-finalizing.md): a restore silently undid finalizing, and a drain then stopped every key.
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
 - [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.

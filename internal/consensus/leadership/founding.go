@@ -43,6 +43,29 @@ func compareFoundings(a, b State) int {
 		cmp.Compare(a.IDs, b.IDs), cmp.Compare(a.Cluster, b.Cluster))
 }
 
+// hasEnded says whether this is the founding log of a restore that has ended a generation for
+// good, because the keepers of the roll have promised to follow it no more.
+func (l Log) hasEnded(cluster, generation uint64) bool {
+	return !l.founded() && l.Base.Records[HorizonKey] != nil &&
+		l.Base.Cluster == cluster && l.Base.Generation > generation
+}
+
+// awaitsEmptyDirectories says whether this member's restore has ended the generation of a peer.
+func (n *Node) awaitsEmptyDirectories() bool {
+	var old []string
+	for _, p := range n.peers {
+		if n.up(p) && n.rejoin.own.hasEnded(p.last.Cluster, p.last.Generation) {
+			old = append(old, p.Name)
+		}
+	}
+	if len(old) > 0 {
+		n.rejoin.waitBecause(fmt.Sprintf("it was restored, but %s came back with old "+
+			"directories: stop those, move their directories aside, and start them again",
+			strings.Join(old, ", ")))
+	}
+	return len(old) > 0
+}
+
 // Found begins a new cluster of the members in --peers, if all of them are present and empty. It
 // succeeds without a change if a founding is under way. After any error but ErrFounded, trying
 // again may succeed.

@@ -95,6 +95,8 @@ type Node struct {
 	// Lists are the last that it has sent in this term. KeepsNoLists says that it never sends any.
 	Lists        *pdext.Serving
 	KeepsNoLists bool
+	// DiskFormatLevel is as in its last heartbeat.
+	DiskFormatLevel uint64
 	// MaxFormatLevel is the newest level that its process reads, or 0 if this leader has not heard.
 	MaxFormatLevel int
 	// AnnouncedAt is when it last said so, by Config.Now.

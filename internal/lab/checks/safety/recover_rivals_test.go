@@ -12,6 +12,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rollpush"
+	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -154,29 +157,37 @@ func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
 	})
 }
 
-// Both survivors reach the keepers, but not each other.
+// The test stands for a second run of `recover`, which reaches only the keepers.
 func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
 	s := startKept(t, 3, false)
-	first := s.Members[0]
-	second := s.Members[1]
+	s.Members[1].Kill()
 	s.Members[2].Kill()
-	cluster.Partition([]*cluster.Node{first}, []*cluster.Node{second})
-	recoverAt := func(n *cluster.Node, flag string) error {
-		_, err := labtest.Run(t, n.OnMachine("recover", flag, "--addr", n.Addr)...)
+	recoverWith := func(flag string) error {
+		_, err := labtest.Run(t, "recover", flag, "--addr", s.Members[0].Addr)
 		return err
 	}
-	labtest.Await(t, func() error { return recoverAt(first, "--dry-run") })
+	labtest.Await(t, func() error { return recoverWith("--dry-run") })
 	outcome := make(chan error, 1)
-	go func() { outcome <- recoverAt(first, "--yes") }()
+	go func() { outcome <- recoverWith("--yes") }()
+	var asked recovery.Survey
 	labtest.Await(t, func() error {
-		if labtest.Status(t, s.Cluster, first).Generation == 1 {
-			return errors.New("the first run has yet to begin")
+		asked = recovery.Ask(t.Context(), s.Dialer(), 0, s.Addrs(), nil, recovery.Orders{})
+		for _, n := range s.Stores {
+			node := asked.Nodes[n.Addr]
+			if node == nil || node.Kept == nil || node.Kept.Promised == 0 {
+				return fmt.Errorf("%s has yet to promise", n.Name)
+			}
 		}
 		return nil
 	})
-	time.Sleep(3 * time.Second) // If the keepers are slower to promise, it only fails sooner.
-	s.must(recoverAt(second, "--yes"))
-	if <-outcome == nil {
-		t.Error("both runs report success")
+	time.Sleep(2 * time.Second) // If the run has yet to see those promises, it only fails sooner.
+	for addr, node := range asked.Nodes {
+		later := pdext.Promise{Generation: node.Kept.Promised + 1}
+		later.Addressee = pdext.Addressee{Cluster: node.Cluster, Node: node.Node}
+		_, err := rollpush.Put(t.Context(), s.Dialer().HTTP(), addr+pdext.PromisePath, "", later)
+		s.must(err)
+	}
+	if err := <-outcome; !strings.Contains(fmt.Sprint(err), "another recovery") {
+		t.Errorf("the overtaken run ends with: %v", err)
 	}
 }

@@ -180,6 +180,32 @@ func TestARollThatARestoreDidNotHearOfStopsNothing(t *testing.T) {
 	})
 }
 
+func TestOldMembersDoNotOverwriteARestoredDirectory(t *testing.T) {
+	for _, haveRebooted := range []bool{false, true} {
+		playWithRoll(t, 3, 3, func(s scene) {
+			a, b, c := s.three()
+			backup := a.node.State()
+			for _, m := range s.Members {
+				m.Kill()
+				if haveRebooted {
+					m.Reboot()
+				}
+			}
+			if err := s.restoreByRoll(a, backup); err != nil {
+				t.Fatal(err)
+			}
+			for _, m := range s.Members {
+				m.Start()
+			}
+			s.mustNotServe()
+			b.PutBackDisk(leadership.Log{})
+			c.PutBackDisk(leadership.Log{})
+			s.powerCut(b, c)
+			s.mustServe(2 * time.Second)
+		})
+	}
+}
+
 func TestAPowerCutBesideADeadKeeperNeedsNoOperatorAndNoWait(t *testing.T) {
 	for _, keepers := range []int{3, 6} {
 		playWithRoll(t, 3, keepers, func(s scene) {
