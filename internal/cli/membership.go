@@ -94,7 +94,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	old, _ := group.Member(c.Old)
+	old, listed := group.Member(c.Old)
 	for _, other := range group.Members {
 		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
 		if repeats && other.Name != c.Old {
@@ -110,9 +110,13 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	// member is down, adding a voter beside it would only make the majority larger. If the new
 	// member takes its address, that must be free first. And if it is no longer listed, an earlier
 	// run of this command has removed it.
-	if !old.Up || old.Addr == member.Addr {
+	isUp := old.Up || (listed && c.api.AnyoneHears(ctx, group.Status, c.Old))
+	if !isUp || old.Addr == member.Addr {
 		if _, err := removeMember(ctx, c.operatorFlags, c.Old); err != nil {
 			return err
+		}
+		if !c.JSON {
+			fmt.Printf("Member %s is removed: do not start it again.\n", c.Old)
 		}
 		if err := (memberAddCmd{c.New, c.operatorFlags}).Run(ctx); err != nil {
 			return halfDone(err, c.Old+" is removed, but its successor is not added")

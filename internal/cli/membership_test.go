@@ -37,12 +37,18 @@ func TestARepeatedRemovalWaitsForTheConfirmation(t *testing.T) {
 
 // Member c is down, so it is removed first. The leader refuses every successor.
 func TestARefusedReplacementHasChangedNothing(t *testing.T) {
+	var at []string
+	for range 3 {
+		silent := httptest.NewServer(http.NotFoundHandler())
+		defer silent.Close()
+		at = append(at, silent.Listener.Addr().String())
+	}
 	for successor, wantsRemoval := range map[string]bool{
-		"b=h:3": false, "x=h:2": false, "former=h:9": true,
+		"b=" + at[2]: false, "x=" + at[1]: false, "former=h:9": true,
 	} {
 		var isRemoved atomic.Bool
 		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			members := `{"name":"a","addr":"h:1"},{"name":"b","addr":"h:2"}`
+			members := fmt.Sprintf(`{"name":"a","addr":%q},{"name":"b","addr":%q}`, at[0], at[1])
 			switch r.URL.Path {
 			case "/api/members":
 				http.Error(w, `{"error":"choose another name"}`, http.StatusConflict)
@@ -51,7 +57,7 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 				isRemoved.Store(true)
 			}
 			if !isRemoved.Load() {
-				members += `,{"name":"c","addr":"h:3"}`
+				members += fmt.Sprintf(`,{"name":"c","addr":%q}`, at[2])
 			}
 			fmt.Fprintf(w, `{"members":[%s]}`, members)
 		}))
@@ -91,5 +97,34 @@ func TestARepeatedChangeOfMembersIsNotConfirmedUntilItIsSaved(t *testing.T) {
 		if err := run(t.Context()); ExitCode(err) != cmdline.ExitUnavailable {
 			t.Errorf("`member %s` ends with: %v", name, err)
 		}
+	}
+}
+
+// The leader does not hear c, but b does. The successor is refused, which ends the command.
+func TestAMemberThatAnotherHearsIsNotRemovedBeforeItsSuccessorIsAdded(t *testing.T) {
+	follower := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"members":[{"name":"c","up":true}]}`)
+	}))
+	defer follower.Close()
+	unreachable := httptest.NewServer(http.NotFoundHandler())
+	defer unreachable.Close()
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/api/members":
+			http.Error(w, `{"error":"choose another name"}`, http.StatusConflict)
+		case "/api/members/c/remove":
+			t.Error("a member that runs is removed first")
+		default:
+			fmt.Fprintf(w, `{"members":[{"name":"b","addr":%q},{"name":"c","addr":%q}]}`,
+				follower.Listener.Addr(), unreachable.Listener.Addr())
+		}
+	}))
+	defer leader.Close()
+	command := memberReplaceCmd{Old: "c", New: "d=127.0.0.1:4"}
+	command.Yes = true
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	if err := command.Run(t.Context()); ExitCode(err) != cmdline.ExitRefused {
+		t.Errorf("the command ends with: %v", err)
 	}
 }

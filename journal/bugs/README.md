@@ -24,6 +24,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [regroup-large-log](regroup-large-log.md): no leader after a power cut, if a log was slow to send.
 - [removal-as-disk-fills](removal-as-disk-fills.md): removing a member that is down, just as another's disk fills, stops the group.
 - [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
+- [replace-drops-live-member](replace-drops-live-member.md): `member replace` removed a running member at once, if its link to the leader was cut.
 - [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
 - [running-members-exit-after-64-lists](running-members-exit-after-64-lists.md): members that had kept their `--peers` all exited after 64 further lists.
 - [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.

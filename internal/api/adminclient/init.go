@@ -85,7 +85,7 @@ func (c *Client) statuses(
 	asking.Wait()
 	for _, err := range errs {
 		if err != nil && httpjson.StatusOf(err) != http.StatusBadGateway {
-			return nil, nil, err
+			return statuses, nil, err
 		}
 		if err != nil {
 			silent = append(silent, err.Error())
