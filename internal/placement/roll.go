@@ -174,7 +174,11 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 
 // Read fails if a record cannot be decoded.
 func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
-	c := roll.Contents{Records: map[string][]byte{}, RegainedPrefix: seatsPrefix}
+	c := roll.Contents{
+		Records:        map[string][]byte{},
+		RegainedPrefix: seatsPrefix,
+		RevokedPrefix:  revocation.RecordPrefix,
+	}
 	var silences map[rangemap.NodeID]int64
 	if err := decodeRecord(state.Records, silencesKey, &silences); err != nil {
 		return c, err

@@ -267,12 +267,18 @@ func (s Survey) plan(
 		return Plan{}, err
 	}
 	s.noteOmissions(&p)
-	p.noteLosses()
+	p.noteLosses(call)
 	return p, nil
 }
 
-func (p *Plan) noteLosses() {
+func (p *Plan) noteLosses(call rollCall) {
 	since := p.SourceTime.Format(time.RFC3339)
+	if p.HasRoll && call.needsNames {
+		p.caveat("Changes to rules, settings, safe points, members and storage nodes' states "+
+			"after %s may be lost. A certificate that only the silent storage nodes know as "+
+			"revoked is accepted until they are back.", since)
+		return
+	}
 	if p.HasRoll {
 		p.caveat("Changes to rules, settings, safe points and members after %s are lost. Storage "+
 			"nodes, revocations, ranges and data are not affected.", since)

@@ -40,6 +40,8 @@ type Contents struct {
 	// RegainedPrefix begins the keys of the Records that change without a decision. A log that has
 	// lost such changes takes them back from the roll.
 	RegainedPrefix string
+	// RevokedPrefix begins the keys of the revocations (missed.go).
+	RevokedPrefix string
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
@@ -88,6 +90,8 @@ type contact struct {
 	// isCalled is set while a call is under way, and offered is what the last call offered.
 	isCalled bool
 	offered  Version
+	// isShowing says that the last call asked for its roll, and hasShown that one was answered.
+	isShowing, hasShown bool
 	// nextCallAt is when the same offer may be repeated.
 	nextCallAt time.Duration
 	// The last call ended at endedAt. If it failed, calls have been failing since failingSince.
@@ -116,6 +120,8 @@ type Publisher struct {
 	reviewedDigest string
 	// proof is nil unless the log was unproven when the term began.
 	proof *proof
+	// shown has the answers with earlier generations' rolls, until the next Step.
+	shown []Answer
 }
 
 // NewPublisher begins a term.
@@ -150,6 +156,9 @@ func (p *Publisher) Step(
 	}
 	if isUnproven && !exists {
 		return withoutRoll(), nil // A leader that knew no such mark has ended the roll.
+	}
+	if missed := p.missedRevocations(state.Cluster, contents); len(missed) > 0 {
+		return missed, nil
 	}
 	return p.renew(now, state, contents, ledger)
 }
@@ -310,7 +319,10 @@ func (p *Publisher) calls(
 		call := Call{Node: node}
 		c := p.contact(id)
 		var offered Version
-		if isOwn && slices.Contains(counted, id) {
+		mustShow := p.mustShow(c, contents)
+		if mustShow {
+			call.ShowAfter = beforeAnyRoll
+		} else if isOwn && slices.Contains(counted, id) {
 			offered = latest.Version
 			call.Offer = &latest
 		}
@@ -318,14 +330,15 @@ func (p *Publisher) calls(
 			call.Records = p.records
 		}
 		isStored := call.Offer != nil && c.holding.Version == offered
-		isTooSoon := c.offered == offered && now < c.nextCallAt
+		isTooSoon := c.offered == offered && c.isShowing == mustShow && now < c.nextCallAt
 		if !known || c.isCalled || isStored || isTooSoon {
 			continue
 		}
 		c.isCalled = true
 		c.offered = offered
+		c.isShowing = mustShow
 		c.nextCallAt = now + retryEvery
-		if call.Offer == nil {
+		if call.Offer == nil && !mustShow {
 			c.nextCallAt = now + replaceAfter/2
 		}
 		calls = append(calls, call)
@@ -364,6 +377,10 @@ func (p *Publisher) Answered(now time.Duration, node uint64, answer *Answer) {
 	}
 	if p.proof != nil {
 		p.proof.hear(now, node, *answer)
+	}
+	if c.isShowing {
+		c.hasShown = true
+		p.shown = append(p.shown, *answer)
 	}
 	c.hasAnswered = true
 	holding := answer.Holding

@@ -108,6 +108,8 @@ type leader struct {
 	// calls counts the calls that were made, and sentRecords those that carried the records.
 	calls, sentRecords int
 	lacksMember        bool
+	// show, if it is set, completes each reply.
+	show func(Call, *Answer)
 }
 
 func newLeader(nodes int) *leader {
@@ -154,6 +156,9 @@ func (l *leader) answer(call Call) {
 	var reply *Answer
 	if h != nil {
 		reply = &Answer{Holding: *h}
+	}
+	if l.show != nil {
+		l.show(call, reply)
 	}
 	l.Answered(l.now, call.Node.ID, reply)
 }

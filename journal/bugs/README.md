@@ -101,6 +101,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-forgets-revocation](restore-forgets-revocation.md): a restore forgot a revocation that had been confirmed.
 - [restore-lead-adds-up](restore-lead-adds-up.md): restores in quick succession made timestamps go back, with every clock right.
 - [restore-old-address](restore-old-address.md): after a restore, a running node kept the address and labels of the backup.
+- [restore-overwrites-later-roll](restore-overwrites-later-roll.md): a restore beside switched-off keepers forgot a revocation that they all held.
 - [restore-reused-address](restore-reused-address.md): after a restore, a node at a retired node's address is refused.
 - [restore-revives-maintenance](restore-revives-maintenance.md): a restore brought back a maintenance that had ended.
 - [restore-revocations](restore-revocations.md): a restore lets a certificate back in that was revoked after the backup.
