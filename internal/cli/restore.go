@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -93,8 +94,7 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 			})
 	}
 	if err == nil && !c.DryRun && plan.Wait > 0 {
-		machine.Sleep(ctx, plan.Wait)
-		err = ctx.Err()
+		err = outwait(ctx, dialer, answers, plan)
 	}
 	if err == nil && !c.DryRun {
 		err = member.Restore(m, c.Data, c.Name, plan.State)
@@ -106,6 +106,16 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	return c.report(plan)
+}
+
+// outwait waits as a plan says. It fails if the keepers have promised a later one meanwhile.
+func outwait(ctx context.Context, dialer port.Dialer, s recovery.Survey, plan recovery.Plan) error {
+	hasWaited := machine.Sleep(ctx, plan.Wait)
+	if hasWaited && plan.HasRoll && s.AskAgain(ctx, dialer).HasOvertaken(plan.State) {
+		return cmdline.Refused(errors.New("another recovery or restore has voided " +
+			"this one, so nothing was written: use that one's result, or run this again"))
+	}
+	return ctx.Err()
 }
 
 // check validates the backup, the flags and the directory, before any process is asked or anything
@@ -126,7 +136,7 @@ func (c restoreCmd) check(
 	if err != nil {
 		return backup, nil, fmt.Errorf("%s %w", c.File, err)
 	}
-	peers = backup.Members.Intended()
+	peers = backup.MembersToRestore()
 	if c.Peers != "" {
 		peers, err = leadership.ParseMembers(c.Peers)
 		if err := cmp.Or(err, CheckReachable(peers)); err != nil {

@@ -78,3 +78,28 @@ func TestWhatARecoveryMustNotForgetWaitsForTheRoll(t *testing.T) {
 		t.Errorf("a wait for the keepers ends with: %v", err)
 	}
 }
+
+// The log may have lost a hold, or IDs.
+func TestAnUnprovenLogMovesNoSafePointAndTakesNoID(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	l := a.leader()
+	before, err := l.AllocIDs(g.ctx, 1)
+	labtest.Must(t, err)
+	g.membersKeepUp.Store(true)
+	g.keepersAreAway.Store(true)
+	labtest.Must(t, a.Term().Commit(g.ctx, map[string][]byte{leadership.UnprovenKey: []byte("{}")}))
+	_, _ = l.RaiseSafePoint(g.ctx, 5) // Both fail, and must have no effect either.
+	_, _ = l.AllocIDs(g.ctx, 1)
+
+	g.keepersAreAway.Store(false)
+	if point, err := l.SafePoint(g.ctx); point != 0 || err != nil {
+		t.Errorf("the safe point has moved to %d (%v)", point, err)
+	}
+	if next, err := l.AllocIDs(g.ctx, 1); next != before+1 || err != nil {
+		t.Errorf("the ID %d follows %d (%v)", next, before, err)
+	}
+}

@@ -31,6 +31,13 @@ func (l *Leader) AwaitSaved(ctx context.Context, key string) error {
 // decide is change for the records under a key, of which a client or an operator is told that they
 // are saved. It waits even if do commits nothing, since the call may repeat one that timed out.
 func (l *Leader) decide(ctx context.Context, key string, do func() error) error {
+	// An unproven log may lack a hold that this change would pass. Only nodes may be changed in it,
+	// since its proof may wait for the removal of a keeper.
+	if isShownOnlyIfSaved(key) {
+		if err := l.awaitProven(ctx); err != nil {
+			return err
+		}
+	}
 	return l.onceSaved(ctx, key, l.change(ctx, do))
 }
 

@@ -83,6 +83,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
 - [old-majority-drops-long-pause](old-majority-drops-long-pause.md): a replaced majority woke from one pause, and gave lower timestamps.
 - [old-majority-drops-pauses](old-majority-drops-pauses.md): a replaced majority forgot its pauses, and gave lower timestamps.
+- [overtaken-restore-succeeds](overtaken-restore-succeeds.md): a `restore` that a later run had voided still reported success.
 - [purge-after-recover](purge-after-recover.md): a purge that a recovery had lost came back with an old member, and took routes back.
 - [recover-at-stranger](recover-at-stranger.md): `recover` could ask a member that had never been added, and was refused.
 - [recover-beside-live](recover-beside-live.md): `recover` starts a second group beside a majority that the operator can reach.
@@ -94,6 +95,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
 - [restore-calls-running-nodes-silent](restore-calls-running-nodes-silent.md): after a change of authority, `restore` said to start nodes that ran.
+- [restore-drops-recovered-members](restore-drops-recovered-members.md): a backup from just after `recover` restored a group of one.
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
 - [restore-floor](restore-floor.md): timestamps go back across a restore under slow wall clocks.
 - [restore-forgets-removal](restore-forgets-removal.md): a restore took back a node whose removal had been confirmed.

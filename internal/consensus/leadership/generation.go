@@ -89,6 +89,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 			n.self.Name, s.Members)
 	}
 	s.Lists = withList(s.listsWithVoters(), n.config.Peers.String())
+	s = s.withRecords(map[string][]byte{recoveredVotersKey: []byte(s.MembersToRestore().String())})
 	s.Members = slices.Clone(s.Members)
 	for i, m := range s.Members {
 		s.Members[i] = Member{Name: m.Name, Addr: m.Addr, Learner: true}

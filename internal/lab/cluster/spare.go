@@ -78,7 +78,8 @@ func (n *Node) Identity() (*trust.Identity, error) {
 func (c *Cluster) Command(ctx context.Context, on *Node, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
 	cmd.Env = append(os.Environ(),
-		"MERIDIAN_BOOT_DIR="+on.bootDir(), "MERIDIAN_CERTS="+c.Certs(trust.Admin))
+		"MERIDIAN_BOOT_DIR="+on.bootDir(), "MERIDIAN_CERTS="+c.Certs(trust.Admin),
+		"MERIDIAN_TRUST_BOOT_DIR=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd
 }

@@ -5,6 +5,8 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,6 +14,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/seats"
@@ -34,6 +37,8 @@ type process struct {
 	// disk is in memory. It is opened on the first call, since only a few nodes are keepers.
 	disk     *pebble.DB
 	openDisk sync.Once
+	// bootDir has the keeper's rollback marker, which must not outlast that disk.
+	bootDir string
 
 	secret  incarnation.Secret
 	current incarnation.Incarnation
@@ -47,7 +52,10 @@ func startProcess(home Machine, cluster, node uint64) *process {
 	whose := func(*pebble.DB) pdext.Addressee {
 		return pdext.Addressee{Cluster: cluster, Node: node}
 	}
-	keeper := rollkeeper.New(home.Dialer.Identity, home.Dialer.Machine, whose)
+	p.bootDir = filepath.Join(os.TempDir(), "meridian-keeper-"+rand.Text())
+	host := home.Dialer.Machine
+	keeper := rollkeeper.New(home.Dialer.Identity,
+		&machine.Machine{Now: host.Now, Wall: host.Wall, BootDir: p.bootDir}, whose)
 	mux := http.NewServeMux()
 	keeper.Handle(mux)
 	p.web = port.NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -84,6 +92,7 @@ func (p *process) close() {
 	if p.disk != nil {
 		p.keeper.Use(nil)
 		p.disk.Close()
+		os.RemoveAll(p.bootDir)
 	}
 }
 

@@ -157,7 +157,6 @@ func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
 	})
 }
 
-// The test stands for a second run of `recover`, which reaches only the keepers.
 func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
 	s := startKept(t, 3, false)
 	s.Members[1].Kill()
@@ -169,9 +168,37 @@ func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
 	labtest.Await(t, func() error { return recoverWith("--dry-run") })
 	outcome := make(chan error, 1)
 	go func() { outcome <- recoverWith("--yes") }()
+	s.overtake()
+	if err := <-outcome; !strings.Contains(fmt.Sprint(err), "another recovery") {
+		t.Errorf("the overtaken run ends with: %v", err)
+	}
+}
+
+func TestARestoreThatIsOvertakenWhileItWaitsFails(t *testing.T) {
+	s := startKept(t, 1, false)
+	backup := s.backUp()
+	s.must(s.Members[0].Wipe())
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := s.runRestore(backup, "--switched-off", "a")
+		outcome <- err
+	}()
+	s.overtake()
+	if err := <-outcome; !strings.Contains(fmt.Sprint(err), "another recovery") {
+		t.Errorf("the overtaken run ends with: %v", err)
+	}
+}
+
+// overtake waits until the keepers have promised a generation, and has them promise the next.
+func (s *storage) overtake() {
+	t := s.t
+	var addrs []string
+	for _, n := range s.Stores {
+		addrs = append(addrs, n.Addr)
+	}
 	var asked recovery.Survey
 	labtest.Await(t, func() error {
-		asked = recovery.Ask(t.Context(), s.Dialer(), 0, s.Addrs(), nil, recovery.Orders{})
+		asked = recovery.Ask(t.Context(), s.Dialer(), 0, nil, addrs, recovery.Orders{})
 		for _, n := range s.Stores {
 			node := asked.Nodes[n.Addr]
 			if node == nil || node.Kept == nil || node.Kept.Promised == 0 {
@@ -186,8 +213,5 @@ func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
 		later.Addressee = pdext.Addressee{Cluster: node.Cluster, Node: node.Node}
 		_, err := rollpush.Put(t.Context(), s.Dialer().HTTP(), addr+pdext.PromisePath, "", later)
 		s.must(err)
-	}
-	if err := <-outcome; !strings.Contains(fmt.Sprint(err), "another recovery") {
-		t.Errorf("the overtaken run ends with: %v", err)
 	}
 }

@@ -206,6 +206,15 @@ func TestOldMembersDoNotOverwriteARestoredDirectory(t *testing.T) {
 	}
 }
 
+func TestABackupFromJustAfterARecoveryRestoresEveryMember(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, _ := s.leaveOnlyVoter()
+		if members := a.node.State().MembersToRestore(); len(members) != 3 {
+			t.Fatalf("the backup restores %s", members)
+		}
+	})
+}
+
 func TestAPowerCutBesideADeadKeeperNeedsNoOperatorAndNoWait(t *testing.T) {
 	for _, keepers := range []int{3, 6} {
 		playWithRoll(t, 3, keepers, func(s scene) {
