@@ -31,6 +31,8 @@ var (
 		Letters:        someLetters,
 		Leftovers:      Leftovers{Range: 9},
 		LeadersDigest:  10,
+
+		DiskFormatLevel: 2,
 	}
 	wholeReply = HeartbeatReply{
 		Holding:          Holding{Stamp: someStamp, ShutOut: true},

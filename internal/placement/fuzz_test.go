@@ -71,8 +71,8 @@ type query struct {
 	request []byte
 }
 
-func (q *query) Context() context.Context             { return q.ctx }
-func (q *query) Send(*pdpb.QueryRegionResponse) error { return nil }
+func (q *query) Context() context.Context { return q.ctx }
+func (q *query) SendMsg(any) error        { return nil }
 
 func (q *query) Recv() (*pdpb.QueryRegionRequest, error) {
 	request := new(pdpb.QueryRegionRequest)
