@@ -41,6 +41,8 @@ At 1,000 ms, two rebooted members had a leader after 12.5 s at the median and 41
 **The cost** is that a leader which freezes during congestion, or up to 5 s after it, is replaced only after 3 s. Once the queues had drained, the longest wait for an answer was 3.3 s, against 4.2 s.
 But it rose in five of the nine scenes, at most from 0.3 to 3.3 s. [At the peak](timestamp-lease.md#at-the-peak), no cost stood out from the noise.
 
+The patience also [kept a leader that alone was slow](bugs/slow-leader-keeps-lead.md), which has been mended.
+
 The waits only put off steps that `spec/group.pml` allows at any time. `spec/recovery.pml` has gained the step of going on without a survivor. Its quick searches pass, and its long ones were not run.
 All storms then ran 56,850 fresh seeds (`-first 71000000 -seeds 20000`), in 209 minutes of one core. One seed failed, by [a fault of the simulator](replaced-tests.md#the-hard-storms-look-at-a-frozen-leader).
 

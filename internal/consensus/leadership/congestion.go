@@ -12,7 +12,8 @@ import (
 // come seconds late, with gaps between them, and each gap looks like a failure. But a new term does
 // not shorten the queue, and the range reports that it calls for lengthen it. So while a member
 // keeps getting late answers, it waits for congestedPatience before it does anything that costs a
-// term: to step down, to stand, or to take a floor.
+// term: to step down, to stand, or to take a floor. slowleader.go ends the wait of a leader that is
+// slower than the rest.
 //
 // This only puts off steps that may be taken at any time, so nothing here bears on safety. What
 // counts as a contact or a lease stays the same. journal/congested-members.md has the figures.
@@ -82,9 +83,14 @@ func (n *Node) tickRaft() {
 }
 
 // awaitsCongestedVoters says that every voter is there, but that some are slow. Once all of them
-// have answered, no floor is needed (doubt.go).
+// have answered, no floor is needed (doubt.go). But a prompt majority does not begin that wait for
+// a voter which has been too slow for a contact for as long already.
 func (n *Node) awaitsCongestedVoters() bool {
 	isAway := func(p *peer) bool { return !n.admitted(p) || (!n.up(p) && !n.isCongested(p)) }
+	isOverdue := func(p *peer) bool { return n.ran()-p.contact.renewedAt > congestedPatience }
 	voters := n.otherVoters()
+	if slices.ContainsFunc(voters, isOverdue) && !n.needsCongestedVoters() {
+		return false
+	}
 	return slices.ContainsFunc(voters, n.isCongested) && !slices.ContainsFunc(voters, isAway)
 }

@@ -100,6 +100,8 @@ type Node struct {
 	calls    callability
 	// hasBacklog is from ObserveBacklog.
 	hasBacklog bool
+	// lacksPromptMajority is as of the last tick (slowleader.go).
+	lacksPromptMajority bool
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.
@@ -241,6 +243,7 @@ func (n *Node) Tick(t Time) {
 			n.nextTick = n.Now + idleTickEvery
 		}
 		n.raiseLimit()
+		n.judgeSlowness()
 		if n.leading != nil {
 			n.tickRaft() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()

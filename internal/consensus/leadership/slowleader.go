@@ -1,0 +1,71 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+)
+
+// A leader whose round trips are longer than its lease serves nothing. Yet late answers satisfy
+// Raft, and late heartbeats keep the followers from standing. If the whole network is that slow, an
+// election would not help (congestion.go). The leader cannot tell the two cases apart, since all of
+// its links are slow in both. So each member says whether it has a prompt majority, and a leader
+// that has long had none gives way, if another voter has one.
+//
+// The rules of lag.go and of package linkmap usually act much sooner, but may miss their chance.
+// Nothing here bears on safety: a leader may hand over or fall silent at any time.
+
+const (
+	// A leader is too slow a little before its lease lapses, since its followers' clocks may be
+	// faster, and would end their contacts first. A voter must be clearly better to replace it, or
+	// the lead would keep moving in a network whose round trips are all near the limit.
+	tooSlowRoundTrip  = maxRoundTrip - 50*time.Millisecond
+	leadableRoundTrip = maxRoundTrip - 100*time.Millisecond
+	// Slowness is forgotten gradually: by 1 ms in every forgetSlowness ms. So a good moment does
+	// not excuse a bad link, and the bursts that any leader has do not add up.
+	forgetSlowness = 4
+)
+
+// slowness is a leaky bucket of the time for which another voter would have been a better leader.
+type slowness struct{ lasted, judgedAt time.Duration }
+
+func (n *Node) hasMajorityWithin(roundTrip time.Duration) bool {
+	return n.isMajorityWith(n.otherVoters(), func(p *peer) bool {
+		return n.up(p) && n.admitted(p) && p.roundTrip < roundTrip
+	})
+}
+
+func (n *Node) hasPromptMajority(p *peer) bool {
+	return n.up(p) && n.admitted(p) && !p.last.LacksPromptMajority
+}
+
+// judgeSlowness is part of every member's ticks.
+func (n *Node) judgeSlowness() {
+	n.lacksPromptMajority = n.raft != nil && !n.hasMajorityWithin(leadableRoundTrip)
+	if n.leading == nil {
+		return
+	}
+	s := &n.leading.slowness
+	step := min(n.Now-s.judgedAt, idleTickEvery)
+	s.judgedAt = n.Now
+	if !n.lacksPromptMajority || n.hasMajorityWithin(tooSlowRoundTrip) {
+		s.lasted = max(s.lasted-step/forgetSlowness, 0)
+	} else if slices.ContainsFunc(n.otherVoters(), n.hasPromptMajority) {
+		s.lasted += step
+	}
+}
+
+// handOverIfSlow is part of each of the leader's ticks. The handover is tried for abdicateAfter
+// before the leader falls silent. It also stops proposals: the successor may need this member's
+// vote, and would not get it if it lacked an entry.
+func (n *Node) handOverIfSlow() {
+	isDue := n.leading.slowness.lasted > congestedPatience-abdicateAfter
+	if !isDue || !n.lacksPromptMajority || n.raft.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	successors := n.successors()
+	if i := slices.IndexFunc(successors, n.hasPromptMajority); i >= 0 {
+		n.raft.TransferLeader(uint64(successors[i].last.Voter))
+	}
+}
+
+func (n *Node) isTooSlowToLead() bool { return n.leading.slowness.lasted > congestedPatience }
