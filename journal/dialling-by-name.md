@@ -34,5 +34,6 @@ with a search list of three domains sending 80,000 queries a second. A limit of 
 
 - A process that starts while DNS is down remembers nothing, and waits.
 - So does the first dial of a name, such as that of a new leader to a storage node. To look up every node in advance would cost a million lookups among 1,000 nodes.
+  A gateway does [look up the replicas of the routes that it uses](bugs/next-leader-without-dns.md).
 - PD's own client dials by itself.
 - Only TCP's handshake is raced. A first address at which some other server accepts connections is not got past.

@@ -1133,3 +1133,10 @@ The same reader found the new judge of `sites-leaders` as strict on voters, but 
 so the test waits for `log-outdated`. Its other assertions are unchanged. For the same reason `TestKeepersStopAGroupThatIsPutBackBeforeARevocation`, which is unchanged, no longer reaches the keepers' own guard.
 That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnExclusion`. A restored leader also raises a floor that is below the keepers' time, so the mutant
 "the floor ignores the horizon" passed `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder`, and is now caught by `TestARestoreTakesItsFloorsAndItsLossesFromTheRoll`. This has yet to have its second reading.
+
+## Two tests that followed other fixes
+
+| test | what changed |
+|---|---|
+| `TestALargeStateTravelsOnceAndInPieces`, "a restore" | It requires that every member has exactly the records from before. A recovery's plan [now adds one](bugs/purge-after-recover.md), so the scene founds its log without that. No limit has changed. |
+| The mutant "no mark for resolvers" | `TxnStatus` [now asks as a resolver does](bugs/status-at-other-key.md), so the mutant also hit our own client, and failed with either of two messages. It now hits only `client-go`, whose message it must still cause. |

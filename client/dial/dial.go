@@ -70,6 +70,14 @@ func AwaitLookups(ctx context.Context, addrs []string) {
 	lookups.Wait()
 }
 
+// Foresee begins the first lookup of a host that may have to be dialled later, when DNS could be
+// down. It does not wait, and does nothing if that host has been looked up before.
+func Foresee(addr string) {
+	if n, _ := nameIn(addr); n != nil {
+		n.lookUpOnce()
+	}
+}
+
 // AwaitsNameServer says that addr cannot be dialled because the name server is failing or late, so
 // that the silence of the process there proves nothing.
 func AwaitsNameServer(addr string) bool {

@@ -138,6 +138,14 @@ func (n *name) awaitsNameServer() bool {
 	return len(n.ips) == 0 && (hasFailed || isLate)
 }
 
+func (n *name) lookUpOnce() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.askedAt.IsZero() {
+		n.lookUpIfDue()
+	}
+}
+
 // lookUpIfDue is called with mu held.
 func (n *name) lookUpIfDue() {
 	if n.pending != nil || time.Now().Before(n.nextAt) {

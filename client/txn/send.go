@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/dial"
 )
 
 // RequestSource is in the context of every request to a storage node. It says that the request's
@@ -143,6 +144,9 @@ func (db *DB) atLeader(
 		}
 		if route.Cluster != db.oracle.Cluster() {
 			return errors.New("timestamps and routes come from two clusters: check the addresses")
+		}
+		for _, replica := range route.Replicas {
+			dial.Foresee(replica.Addr) // Any of them may be the next leader.
 		}
 		for s.untried = db.leaders.order(route); len(s.untried) > 0; {
 			to, err := db.targetAt(route, s.untried[0])

@@ -325,6 +325,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [hold-lost-behind-relay](hold-lost-behind-relay.md): a running transaction loses its snapshot when its relay cannot reach the leader.
 - [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
+- [next-leader-without-dns](next-leader-without-dns.md): while DNS was down, a gateway could not reach a range's next leader.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
 - [quiet-gateway-stays-abroad](quiet-gateway-stays-abroad.md): a quiet gateway does not return to its own zone.

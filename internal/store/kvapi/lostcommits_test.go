@@ -145,7 +145,8 @@ func TestEachGuardOfALostCommitIsMissedWhenRemoved(t *testing.T) {
 		"a rollback is confirmed": {asks, "BatchRollback has a verdict", node,
 			"rollback.Error = mayBeLost(startTS)", ""},
 		"no mark for resolvers": {passes, "GetTxnStatus has a verdict", node,
-			"req.LockTs >= result.Rebuilt", "req.LockTs >= result.Rebuilt || isFromResolver(req)"},
+			"req.LockTs >= result.Rebuilt", "req.LockTs >= result.Rebuilt || " +
+				"(isFromResolver(req) && !isFromOwnClient(req.Context))"},
 		"a reader must ask twice": {passes, "the client is stopped", node,
 			"decisive.RollbackIfNotExist = true", ""},
 		"the collector is refused": {passes, "the client is stopped", node,

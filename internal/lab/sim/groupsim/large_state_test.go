@@ -80,7 +80,9 @@ func TestALargeStateTravelsOnceAndInPieces(t *testing.T) {
 			c.Start()
 		},
 		"a restore": func(s scene, a, b, c *Member) {
-			b.PutBackDisk(leadership.Founding(s.successor(a)))
+			restored := s.successor(a)
+			restored.Records = a.node.State().Records // The plan adds one, for purges of routes.
+			b.PutBackDisk(leadership.Founding(restored))
 			a.PutBackDisk(leadership.Log{})
 			c.PutBackDisk(leadership.Log{})
 			s.powerCut(a, b, c)
