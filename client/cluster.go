@@ -55,14 +55,24 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 
 // call makes one request without a body. The caller must close the answer's body.
 func (r *Router) call(ctx context.Context, method, addr, path string) (*http.Response, error) {
+	return r.callWithForm(ctx, method, addr, path, "")
+}
+
+func (r *Router) callWithForm(
+	ctx context.Context, method, addr, path, form string,
+) (*http.Response, error) {
 	caller := r.http
 	if isDetour(addr) && r.tunnels != nil {
 		caller = r.tunnels
 	}
 	addr = strings.TrimPrefix(addr, detourPrefix)
-	request, err := http.NewRequestWithContext(ctx, method, r.scheme+"://"+addr+path, nil)
+	target := r.scheme + "://" + addr + path
+	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(form))
 	if err != nil {
 		return nil, err
+	}
+	if form != "" {
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
 	return caller.Do(request)
 }

@@ -140,6 +140,9 @@ type lookupResult struct {
 // first route that comes. It moves on when a lookup fails, or when the hedge delay has passed and
 // the budget allows it.
 func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
+	if r.isClosed() {
+		return nil, ErrClosed
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query.key = slices.Clone(query.key) // The losing lookups outlive this call.
@@ -234,6 +237,8 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 			}
 			next.Reset(jitter(pause))
 			pause = nextPause(pause)
+		case <-r.closed:
+			return nil, ErrClosed
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no route: %w (last: %v)", ctx.Err(), lastErr)
 		}

@@ -81,6 +81,7 @@ differed only in that limit, and alternated on three crowded cores. In one range
 
 We chose 256, and only for small requests, so that no more keys or bytes are under way than before. The other gateway's median put rose from about 30 ms to 60 ms meanwhile.
 1,024 is faster still, but a whole fleet shares one certificate's limits at a node, and many such bursts together were not measured.
+Reads later went back to 16, since [a small request can have a large reply](bugs/wide-batch-gets-lose-connection.md).
 
 ## Admitting client-go
 

@@ -86,7 +86,9 @@ func callOf(request *http.Request) []byte {
 }
 
 // FitsInCall says whether a request is short enough for RoundTrip.
-func FitsInCall(request *http.Request) bool { return len(callOf(request)) <= MaxCall }
+func FitsInCall(request *http.Request) bool {
+	return request.ContentLength == 0 && len(callOf(request)) <= MaxCall
+}
 
 // RoundTrip returns once the whole answer has come.
 func (c *Calls) RoundTrip(request *http.Request) (*http.Response, error) {

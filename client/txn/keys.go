@@ -29,6 +29,20 @@ const (
 	smallRequestsAtOnce = 256
 )
 
+// checkKeys refuses a key that cannot be stored.
+func checkKeys(keys ...[]byte) error {
+	for _, key := range keys {
+		if len(key) > MaxKeyBytes {
+			return fmt.Errorf("the key %.64q has %d bytes: the limit is %d",
+				key, len(key), MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+// cutBound shortens a bound of a span, without moving it past any key that can be stored.
+func cutBound(bound []byte) []byte { return bound[:min(len(bound), MaxKeyBytes+1)] }
+
 // rangeOf locates a key.
 func (db *DB) rangeOf(key []byte) locator {
 	position := keycodec.Encode(key)

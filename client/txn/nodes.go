@@ -40,6 +40,7 @@ type nodes struct {
 
 type nodeConn struct {
 	*grpc.ClientConn
+	lanes lanes
 	// isSuperseded says that the node has answered no call since it last lost a range during one.
 	isSuperseded atomic.Bool
 }
@@ -68,7 +69,7 @@ func (n *nodes) at(addr string) (*nodeConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.conns[addr] = &nodeConn{ClientConn: conn}
+	n.conns[addr] = &nodeConn{ClientConn: conn, lanes: newLanes()}
 	return n.conns[addr], nil
 }
 
@@ -93,6 +94,7 @@ func newConn(addr string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 			grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithKeepaliveParams(
 			keepalive.ClientParameters{Time: 10 * time.Second, Timeout: deadAfter}),
+		grpc.WithStatsHandler(replyWatcher{}),
 		grpc.WithInitialWindowSize(windowBytes),
 		grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),

@@ -12,6 +12,10 @@ import (
 	"github.com/ledgerline/meridian/client"
 )
 
+// pageMillis is how long a node may search for one page, as among deleted keys. It then ends the
+// page with a marker: a pair with a retryable error, whose key is the last that it has passed over.
+const pageMillis = 200
+
 // Pair is a key with its value.
 type Pair struct{ Key, Value []byte }
 
@@ -35,6 +39,8 @@ type scan struct {
 	isDone     bool
 	// includesEnd says that a reverse scan has yet to read the key end itself.
 	includesEnd bool
+	// hidden counts the locked keys that took up room in a page, and then had no value.
+	hidden int
 }
 
 func (c scan) holds(key []byte) bool {
@@ -68,6 +74,8 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 	if err := s.db.checkIssued(ctx, s.ts); err != nil {
 		return nil, err
 	}
+	rest.start = cutBound(rest.start)
+	rest.end = cutBound(rest.end)
 	// A reverse scan could not go on below the empty key, since an empty end is no bound. So that
 	// key is read apart.
 	endsOnEmptyKey := rest.isReverse && len(rest.start) == 0
@@ -76,6 +84,9 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 	}
 	wantsMore := func() bool { return rest.limit == 0 || len(pairs) < rest.limit }
 	readApart := func(key []byte) error {
+		if len(key) > MaxKeyBytes {
+			return nil // It comes from a long bound, and cannot be stored.
+		}
 		value, err := s.Get(ctx, key)
 		if value != nil {
 			pairs = append(pairs, Pair{key, value})
@@ -95,7 +106,7 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 		}
 		count := batchKeys
 		if rest.limit != 0 {
-			count = min(count, rest.limit-len(pairs))
+			count = min(count, max(rest.limit-len(pairs), 2*rest.hidden))
 		}
 		locate := s.db.rangeOf(rest.start)
 		if rest.isReverse {
@@ -118,6 +129,9 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 			return nil, err
 		}
 	}
+	if rest.limit != 0 {
+		pairs = pairs[:min(len(pairs), rest.limit)]
+	}
 	return pairs, nil
 }
 
@@ -129,6 +143,7 @@ func (s *Snapshot) readPage(
 		Context: to.header(), Version: uint64(s.ts), StartKey: rest.start, EndKey: rest.end,
 		Limit: uint32(count), Reverse: rest.isReverse, KeyOnly: rest.keysOnly,
 	}
+	request.Context.BusyThresholdMs = pageMillis
 	if rest.isReverse {
 		request.StartKey, request.EndKey = request.EndKey, request.StartKey
 	}
@@ -143,13 +158,15 @@ func (s *Snapshot) readPage(
 		return nil, rest, errorOf(reply.Error)
 	}
 	var locked [][]byte
+	isPaused := false
 	for i, pair := range reply.Pairs {
 		isInOrder := rest.holds(pair.Key) && i < count
 		if !isInOrder || !holds(to.route, pair.Key) {
 			return nil, rest, errForeignKey(to, pair.Key)
 		}
 		rest = rest.after(pair.Key)
-		if pair.Error != nil {
+		isPaused = pair.Error.GetRetryable() != ""
+		if pair.Error != nil && !isPaused {
 			locked = append(locked, pair.Key)
 		}
 	}
@@ -165,9 +182,11 @@ func (s *Snapshot) readPage(
 		}
 		if value != nil {
 			page = append(page, Pair{notNil(pair.Key), value})
+		} else if pair.Error.GetLocked() != nil {
+			rest.hidden++
 		}
 	}
-	if len(reply.Pairs) < count {
+	if len(reply.Pairs) < count && !isPaused {
 		rest = rest.beyond(to.route)
 	}
 	return page, rest, nil

@@ -90,18 +90,22 @@ func (l lostCall) Error() string { return l.err.Error() }
 func isLost(err error) bool { return errors.As(err, new(lostCall)) }
 
 // call makes one call. Its error is a refusal or a lostCall, and comes with no reply.
-func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
+func call[Request interface{ Size() int }, Reply interface{ GetRegionError() *errorpb.Error }](
 	ctx context.Context, to target,
 	method func(tikvpb.TikvClient, context.Context, Request, ...grpc.CallOption) (Reply, error),
 	request Request,
 ) (Reply, error) {
-	ctx, stop := context.WithTimeout(ctx, callTimeout)
+	ctx, stop := withTimeLimit(ctx, callTimeout)
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer to.watchForSuccessor(ctx, cancel)()
 	option, finishRouteCheck := to.beginRouteCheck()
-	reply, err := method(to.node, ctx, request, option)
+	var reply Reply
+	err := to.conn.lanes.carry(ctx, request.Size(), func(ctx context.Context) (err error) {
+		reply, err = method(to.node, ctx, request, option)
+		return err
+	})
 	if err == nil {
 		to.conn.isSuperseded.Store(false)
 	}
@@ -131,9 +135,10 @@ type locator func(context.Context) (*client.Route, error)
 // lostCall. The error that atLeader returns is neither, so calls of it can be nested.
 func (db *DB) atLeader(
 	ctx context.Context, locate locator, try func(context.Context, target) error,
-) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+) (err error) {
+	ctx, cancel := withTimeLimit(ctx, patience)
 	defer cancel()
+	defer func() { err = blameTimeLimit(ctx, err) }()
 	defer context.AfterFunc(db.life, cancel)()
 	s := search{routeSince: time.Now()}
 	var pauses backoff

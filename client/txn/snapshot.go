@@ -32,6 +32,9 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) ([]byte, error) {
 
 // BatchGet returns the values of those keys that have one.
 func (s *Snapshot) BatchGet(ctx context.Context, keys [][]byte) (map[string][]byte, error) {
+	if err := checkKeys(keys...); err != nil {
+		return nil, err
+	}
 	if err := s.db.checkIssued(ctx, s.ts); err != nil {
 		return nil, err
 	}
@@ -49,7 +52,8 @@ func (s *Snapshot) BatchGet(ctx context.Context, keys [][]byte) (map[string][]by
 		maps.Copy(all, found)
 		return err
 	}
-	if err := s.db.sendAll(ctx, batches, keyBytes, read); err != nil {
+	replyBytes := func([]byte) int { return MaxValueBytes } // A short key may have any value.
+	if err := s.db.sendAll(ctx, batches, replyBytes, read); err != nil {
 		return nil, err
 	}
 	return all, nil

@@ -89,6 +89,9 @@ func (db *DB) TxnStatus(
 }
 
 func (db *DB) status(ctx context.Context, question kvrpcpb.CheckTxnStatusRequest) (Status, error) {
+	if err := checkKeys(question.PrimaryKey); err != nil {
+		return Status{}, err
+	}
 	now, err := db.Timestamp(ctx)
 	if err != nil {
 		return Status{}, err

@@ -229,6 +229,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## Transactions, scans and garbage collection
 
 - [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.
+- [abandoned-scans-block-reads](abandoned-scans-block-reads.md): scans that were given up went on running, and blocked their gateway's other reads.
 - [empty-key-reverse-scan](empty-key-reverse-scan.md): a reverse scan repeated its keys without end.
 - [forgotten-resolver](forgotten-resolver.md): a resolver is told that a collected commit was rolled back.
 - [gc-call-ends-transaction-at-safe-point](gc-call-ends-transaction-at-safe-point.md): `DB.GC` rolls back a live transaction that began exactly at the safe point.
@@ -240,10 +241,17 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [given-up-turns-stop-hot-key](given-up-turns-stop-hot-key.md): callers that gave up after their second conflict stopped all commits on a key.
 - [lock-search-panics-after-recover](lock-search-panics-after-recover.md): a storage node crashed after a recovery, if it was searching for old locks.
 - [lock-lives-as-long-as-begin-waited](lock-lives-as-long-as-begin-waited.md): a dead gateway's lock lasts as long as its `Begin` had waited.
+- [large-page-never-crosses-slow-link](large-page-never-crosses-slow-link.md): a scan of large values never succeeded over a slow link.
+- [large-writes-at-once-never-land](large-writes-at-once-never-land.md): large writes from one gateway kept getting their connection closed.
+- [long-key-read-hangs](long-key-read-hangs.md): a read of a very long key hung instead of being refused.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
+- [readers-starve-far-commit](readers-starve-far-commit.md): readers kept a distant gateway's commit from ever landing.
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
 - [safe-point-of-stock-nodes](safe-point-of-stock-nodes.md): the safe point moved although nobody resolved locks.
+- [scan-over-deleted-keys-never-ends](scan-over-deleted-keys-never-ends.md): a scan over many deleted keys never succeeded.
+- [short-scan-crawls-over-locks](short-scan-crawls-over-locks.md): a scan with a small limit crossed a dead gateway's locks one at a time.
+- [shortened-bound-stops-scans](shortened-bound-stops-scans.md): no forward scan could cross a huge bound of release 0.1.0.
 - [slow-loser-blocks-hot-key](slow-loser-blocks-hot-key.md): a transaction of over 3 s stopped a busy key at each try.
 - [slow-update-blocks-key](slow-update-blocks-key.md): an `Update` of over 3 s kept others from its keys for a minute, and still failed.
 - [starved-transfers](starved-transfers.md): a transfer could lose every conflict for a minute.
@@ -252,6 +260,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [timestamp-without-time](timestamp-without-time.md): a transaction that started at 1 was told that committed keys do not exist.
 - [timestamp-zero](timestamp-zero.md): a transaction was told that committed keys do not exist.
 - [turns-starve-client-go](turns-starve-client-go.md): a writer that takes no turns never committed on a key where others did.
+- [wide-batch-get-never-crosses-slow-link](wide-batch-get-never-crosses-slow-link.md): a `BatchGet` over many ranges never succeeded over a slow link.
+- [wide-batch-gets-lose-connection](wide-batch-gets-lose-connection.md): concurrent `BatchGet`s over many ranges got their connection closed.
 
 ## Raw keys and `DeleteRange`
 
@@ -332,6 +342,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
 - [route-memory-exceeded](route-memory-exceeded.md): routes with long bounds take several times the memory that `WithRouteMemory` allows.
 - [router-shared-ignores-relays](router-shared-ignores-relays.md): a gateway that reaches only a relay gets timestamps, but never a route.
+- [router-close-hangs](router-close-hangs.md): a Router's lookups hung for good once it was closed.
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**

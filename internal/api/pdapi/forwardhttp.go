@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
@@ -28,6 +29,11 @@ func (f *Forwarder) Routes(local RouteSource) http.Handler {
 		w.Header().Set(placement.ClusterHeader, f.clusterText())
 		if r.Method == http.MethodHead {
 			return // The caller only asks which cluster this is.
+		}
+		r.Body = http.MaxBytesReader(w, r.Body, int64(len("key=")+2*rangemap.MaxBoundBytes))
+		if err := r.ParseForm(); err != nil {
+			http.Error(w, "the key cannot be read: "+err.Error(), http.StatusBadRequest)
+			return
 		}
 		cost := callCost
 		if !f.group.Leads() {

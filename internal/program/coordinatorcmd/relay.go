@@ -112,6 +112,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	mux.Handle(pdapi.DistancePattern, relay.Distances())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)
 	mux.Handle(placement.RoutePattern, placement.NameRelays(d.Frontends, forwarder.Routes(nil)))
+	mux.Handle(placement.LongRoutePattern, forwarder.Routes(nil))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if relay.Ready(r.Context()) {
 			io.WriteString(w, "ok\n")

@@ -22,10 +22,10 @@ var treatments = fields.NewTable(
 	message{
 		Of: (*kvrpcpb.Context)(nil),
 		Honoured: "region_id region_epoch peer cluster_id api_version isolation_level " +
-			"resolved_locks committed_locks request_source",
+			"resolved_locks committed_locks request_source busy_threshold_ms",
 		Refused: reasons{"term": "requests that are tied to a Raft term"},
 		Hints: reasons{
-			"priority not_fill_cache task_id busy_threshold_ms resource_control_context " +
+			"priority not_fill_cache task_id resource_control_context " +
 				"max_execution_duration_ms disk_full_opt": "They tune scheduling and load " +
 				"shedding, which may change when a request is served but not its result.",
 			"record_time_stat record_scan_stat trace_context resource_group_tag " +

@@ -24,6 +24,10 @@ func (s *server) KvCommit(
 		return reply, err
 	}
 	result, err := s.commit(ctx, req)
+	reply, _ := result.Reply.(*kvrpcpb.CommitResponse)
+	if reply.GetError().GetCommitTsExpired() != nil {
+		s.outrun.note(req.StartVersion, s.issued.now())
+	}
 	if err == nil && result.Outside == nil && result.Forgotten {
 		err = errForgotten
 	}
@@ -57,6 +61,9 @@ func (s *server) KvCheckTxnStatus(
 	reply, err := admit[kvrpcpb.CheckTxnStatusResponse](ctx, s, req)
 	if reply != nil || err != nil {
 		return reply, err
+	}
+	if s.outrun.hasRightOfWay(req.LockTs, s.issued.now()) {
+		req.CallerStartTs = 0 // The reader is then told only that the lock is alive, and waits.
 	}
 	result, err := s.checkTxnStatus(ctx, req)
 	if err == nil && result.Forgotten {

@@ -35,7 +35,7 @@ func (a *access) locks(start, end []byte) iter.Seq[*lock] {
 	lower, upper := a.span(keycodec.Encode(start), end)
 	return func(yield func(*lock) bool) {
 		a.iterate(lower, upper, func(entries *pebble.Iterator) {
-			for ok := entries.First(); ok; ok = entries.Next() {
+			for ok := entries.First(); ok && a.goesOn(); ok = entries.Next() {
 				key := entries.Key()
 				if key[len(key)-1] != kindLock {
 					continue
