@@ -1140,3 +1140,4 @@ That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnEx
 |---|---|
 | `TestALargeStateTravelsOnceAndInPieces`, "a restore" | It requires that every member has exactly the records from before. A recovery's plan [now adds one](bugs/purge-after-recover.md), so the scene founds its log without that. No limit has changed. |
 | The mutant "no mark for resolvers" | `TxnStatus` [now asks as a resolver does](bugs/status-at-other-key.md), so the mutant also hit our own client, and failed with either of two messages. It now hits only `client-go`, whose message it must still cause. |
+| `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` | A collection [now keeps outcomes for a while](bugs/rebuild-rolls-back-committed-lock.md), so it first waits until its own is gone. Its assertions are unchanged. |

@@ -242,3 +242,20 @@ func TestARealSocketIsDialledByNameAndKnownToBeClosed(t *testing.T) {
 		t.Errorf("isClosed is %v before Close, and %v after it", before, made.isClosed())
 	}
 }
+
+func TestANameThatWasForeseenOutlastsDNS(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.answers(time.Millisecond, "one")
+		for range 3 {
+			w.lookUpOnce()
+			time.Sleep(time.Minute)
+		}
+		if lookups := w.lookups.Load(); lookups != 1 {
+			t.Errorf("it was looked up %d times", lookups)
+		}
+		w.answers(never)
+		if _, err := w.addresses(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}
