@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -63,7 +64,12 @@ func (c backupCmd) read(ctx context.Context, m *machine.Machine) (s leadership.S
 
 func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 	isStream := isStream(c.File)
-	if _, err := os.Stat(c.File); err == nil && !isStream {
+	existing, err := os.Stat(c.File)
+	if err == nil && existing.Mode().Type() == fs.ModeDevice {
+		return cmdline.BadInput(
+			fmt.Errorf("%s is a disk: mount it, and give the name of a file there", c.File))
+	}
+	if err == nil && !isStream {
 		if err := c.confirm(ctx, "%s exists. Replace it?", c.File); err != nil {
 			return err
 		}
