@@ -1132,7 +1132,10 @@ The same reader found the new judge of `sites-leaders` as strict on voters, but 
 `TestKeepersRefuseMembersThatArePutBackBeforeARevocation` waited for a keeper to log its refusal, and for the warning `horizon-reached`. Such a leader [now offers no roll](bugs/regroup-ignores-later-roll.md),
 so the test waits for `log-outdated`. Its other assertions are unchanged. For the same reason `TestKeepersStopAGroupThatIsPutBackBeforeARevocation`, which is unchanged, no longer reaches the keepers' own guard.
 That guard's two mutants are now caught by `TestKeepersRefuseARollThatErasesAnExclusion`. A restored leader also raises a floor that is below the keepers' time, so the mutant
-"the floor ignores the horizon" passed `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder`, and is now caught by `TestARestoreTakesItsFloorsAndItsLossesFromTheRoll`. This has yet to have its second reading.
+"the floor ignores the horizon" passed `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder`, and is now caught by `TestARestoreTakesItsFloorsAndItsLossesFromTheRoll`.
+
+A second reading, by a model that did not write the change, found that nothing tested the real keeper's guard any more. `TestAKeeperRefusesARollThatErasesAnExclusion` now does.
+It found the moved mutants caught, but by narrower tests. `TestARecoveryThatIsOvertakenWhileItWaitsFails` is stricter on the error, but no longer has a real rival that must succeed.
 
 ## Two tests that followed other fixes
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // A record is in force once a majority has committed it, but a recovery may still begin from a log
@@ -23,9 +24,20 @@ import (
 // that the members run by themselves.
 func (l *Leader) AwaitSaved(ctx context.Context, key string) error {
 	if isRolledWhole(key) || strings.HasPrefix(key, registry.KeyPrefix) {
-		return l.AwaitRoll(ctx)
+		return AfterCommit(l.AwaitRoll(ctx))
 	}
-	return l.AwaitDurable(ctx)
+	return AfterCommit(l.AwaitDurable(ctx))
+}
+
+// ErrUnsavable says that a change was made in a log that is outdated.
+var ErrUnsavable = errors.New("the change is in force, but cannot be saved")
+
+// AfterCommit keeps the failure of a wait from passing for a refusal, which changes nothing.
+func AfterCommit(waitErr error) error {
+	if errors.Is(waitErr, ErrOutdated) {
+		return fmt.Errorf("%w: %s: %s", ErrUnsavable, roll.OutdatedProblem, roll.OutdatedRemedy)
+	}
+	return waitErr
 }
 
 // decide is change for the records under a key, of which a client or an operator is told that they

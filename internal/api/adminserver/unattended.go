@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
 )
@@ -101,7 +102,7 @@ func (s *Server) durably(do router.Answer) router.Answer {
 		}
 		leader, err := s.placement.Leader(r.Context())
 		if err == nil {
-			err = leader.AwaitDurable(r.Context())
+			err = placement.AfterCommit(leader.AwaitDurable(r.Context()))
 		}
 		return answer, err
 	}

@@ -72,7 +72,8 @@ func StatusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, placement.ErrRefused), errors.Is(err, placement.ErrNotBootstrapped):
 		return http.StatusConflict
-	case errors.Is(err, placement.ErrUnreported), errors.Is(err, placement.ErrKeepersAway):
+	case errors.Is(err, placement.ErrUnreported), errors.Is(err, placement.ErrKeepersAway),
+		errors.Is(err, placement.ErrUnsavable):
 		return http.StatusServiceUnavailable
 	case errors.Is(err, placement.ErrNotLeader), errors.Is(err, member.ErrNotLeader),
 		errors.Is(err, context.DeadlineExceeded):

@@ -28,6 +28,8 @@ type node struct {
 	t         *testing.T
 	authority trusttest.Authority
 	fs        *vfs.MemFS
+	// exclusions go into the rolls that it is offered.
+	exclusions roll.Exclusions
 }
 
 func newNode(t *testing.T) *node {
@@ -66,6 +68,7 @@ func (n *node) put(as trust.Role, path string, body any) (holding roll.Holding, 
 func (n *node) offer(signer trust.Role, generation, serial uint64) pdext.Offer {
 	r := roll.Roll{Cluster: self.Cluster, Digest: roll.DigestOf(records)}
 	r.Version = roll.Version{Fence: leadership.Fence{Generation: generation}, Serial: serial}
+	r.Exclusions = n.exclusions
 	signed, err := n.authority.Identity(signer, "signer").Sign(r.Statement())
 	if err != nil {
 		n.t.Fatal(err)
@@ -104,6 +107,19 @@ func TestAKeeperStoresOnlyLaterRollsAndKeepsItsPromise(t *testing.T) {
 	if kept, err := n.Kept(); err != nil || string(kept.Records["key"]) != "value" {
 		t.Errorf("it tells a recovery %+v (%v)", kept, err)
 	}
+}
+
+func TestAKeeperRefusesARollThatErasesAnExclusion(t *testing.T) {
+	n := newNode(t)
+	revoked := roll.Exclusions{Digest: "thief", Index: 9}
+	n.exclusions = revoked
+	first := n.offer(trust.Member, 1, 5)
+	first.Records = records
+	n.mustHold(5, first, "at first")
+	n.exclusions = roll.Exclusions{}
+	n.mustHold(5, n.offer(trust.Member, 1, 6), "after a roll without the exclusion")
+	n.exclusions = revoked
+	n.mustHold(7, n.offer(trust.Member, 1, 7), "after a roll with it")
 }
 
 func TestOnlyMembersAndAdminsCanEndAGeneration(t *testing.T) {

@@ -2,7 +2,9 @@ package safety
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -112,5 +114,26 @@ func TestKeepersRefuseMembersThatArePutBackBeforeARevocation(t *testing.T) {
 	s.write("x", "before", "after")
 	if s.ledger().Latest.Exclusions.Digest == "" {
 		t.Error("the revocation is lost")
+	}
+}
+
+func TestAChangeToAnOutdatedLogIsNotCalledRefused(t *testing.T) {
+	s := startKept(t, 3, true)
+	for _, n := range s.Members {
+		s.must(n.SaveDisk())
+	}
+	s.reboot(s.Members...)
+	s.findLeader()
+	s.mustRun("cert", "revoke", "--role", "gateway", "--name", "thief", "--yes")
+	for _, n := range s.Members {
+		s.must(n.PutBackDisk())
+	}
+	s.reboot(s.Members...)
+	s.findLeader()
+	s.awaitSaying(`"log-outdated"`, "were put back")
+	_, err := s.run("cert", "revoke", "--role", "gateway", "--name", "another", "--yes")
+	exit, hasFailed := errors.AsType[*exec.ExitError](err)
+	if !hasFailed || exit.ExitCode() != 3 {
+		t.Errorf("a change that is committed, and cannot be saved, ends with %v", err)
 	}
 }
