@@ -14,6 +14,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [creeping-queue](creeping-queue.md): a queue in the network came to pass for the path, until timestamps collapsed.
 - [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
 - [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.
+- [fast-keeper-stalls-timestamps](fast-keeper-stalls-timestamps.md): one storage node's fast clock turns a pause of 3 s into half a minute without timestamps.
 - [floor-ends-reserve](floor-ends-reserve.md): two seconds without a leader stop timestamps until the storage nodes return.
 - [keepers-in-one-zone](keepers-in-one-zone.md): the loss of the largest zone stops timestamps.
 - [late-election-old-time](late-election-old-time.md): the first timestamps after a pause were as old as the pause.
@@ -65,6 +66,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## `recover` and `restore`
 
+- [backup-overwrites-device](backup-overwrites-device.md): `backup` overwrote a disk without asking.
 - [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.
 - [disk-backups-look-alike](disk-backups-look-alike.md): `backup --data` printed the same time for an older log.
 - [disk-lost-across-restore](disk-lost-across-restore.md): after a slow restore, the ranges of a lost disk wait for an operator.
@@ -84,6 +86,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [old-generation-ids](old-generation-ids.md): an old leader hands out the new generation's IDs.
 - [old-majority-drops-long-pause](old-majority-drops-long-pause.md): a replaced majority woke from one pause, and gave lower timestamps.
 - [old-majority-drops-pauses](old-majority-drops-pauses.md): a replaced majority forgot its pauses, and gave lower timestamps.
+- [outdated-group-overwrites-sound-log](outdated-group-overwrites-sound-log.md): a group that knows its log to be outdated overwrites a sound one.
 - [overtaken-restore-succeeds](overtaken-restore-succeeds.md): a `restore` that a later run had voided still reported success.
 - [purge-after-recover](purge-after-recover.md): a purge that a recovery had lost came back with an old member, and took routes back.
 - [recover-at-stranger](recover-at-stranger.md): `recover` could ask a member that had never been added, and was refused.
@@ -95,6 +98,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
+- [restore-beside-off-keepers-forgets-removal](restore-beside-off-keepers-forgets-removal.md): a restore beside switched-off keepers forgets that a node was removed.
 - [restore-calls-running-nodes-silent](restore-calls-running-nodes-silent.md): after a change of authority, `restore` said to start nodes that ran.
 - [restore-drops-recovered-members](restore-drops-recovered-members.md): a backup from just after `recover` restored a group of one.
 - [restore-flood](restore-flood.md): the flood of reports after a restore chokes on itself.
@@ -113,6 +117,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-trusts-abandoned-roll](restore-trusts-abandoned-roll.md): a second restore believed a roll that nobody had renewed.
 - [restore-undoes-finalizing](restore-undoes-finalizing.md): a restore silently undid finalizing, and a drain then stopped every key.
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
+- [revoked-signer-hides-revocation](revoked-signer-hides-revocation.md): revoking the lost members' certificates after a restore erases a revocation that every keeper holds.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
 - [second-recovery](second-recovery.md): a recovery just after another could make timestamps go back.
 - [second-recovery-by-clocks](second-recovery-by-clocks.md): a recovery by the clocks, just after one by the roll, went back.
@@ -243,6 +248,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lock-lives-as-long-as-begin-waited](lock-lives-as-long-as-begin-waited.md): a dead gateway's lock lasts as long as its `Begin` had waited.
 - [large-page-never-crosses-slow-link](large-page-never-crosses-slow-link.md): a scan of large values never succeeded over a slow link.
 - [large-writes-at-once-never-land](large-writes-at-once-never-land.md): large writes from one gateway kept getting their connection closed.
+- [long-collection-drops-outcomes](long-collection-drops-outcomes.md): a collection kept no outcomes after its first step.
 - [long-key-read-hangs](long-key-read-hangs.md): a read of a very long key hung instead of being refused.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
@@ -397,6 +403,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [missed-finalizing](missed-finalizing.md): servers that were cut off at finalizing keep gateways on the shared secret.
 - [new-node-joins-thief](new-node-joins-thief.md): a new storage node joined a revoked member's cluster, and endorsed it.
 - [operator-believes-revoked](operator-believes-revoked.md): an operator's command goes to a revoked member.
+- [renewal-by-wrong-authority](renewal-by-wrong-authority.md): servers take a renewal from another cluster's authority, and no new client is served.
 - [renewal-for-wrong-host-is-used](renewal-for-wrong-host-is-used.md): a server took a renewed certificate that was not for its own address.
 - [renewal-missed-by-handshake](renewal-missed-by-handshake.md): a connection just after a renewal could get the old certificate.
 - [renewal-not-yet-valid](renewal-not-yet-valid.md): a renewed certificate that was read before it was valid was never used.
@@ -473,7 +480,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [no-leader-yet-timestamps-flow](no-leader-yet-timestamps-flow.md): with slow disks, `status` said that timestamps were refused while they flowed.
 - [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.
 - [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.
+- [pause-beside-lost-rack](pause-beside-lost-rack.md): beside a lost rack that `status` called losable, a pause of 3 s stops timestamps until an operator acts.
 - [rack-maintenance-stops-all-ranges](rack-maintenance-stops-all-ranges.md): a planned reboot of a large rack stops every range for 10 s.
+- [refused-change-takes-effect](refused-change-takes-effect.md): on an outdated log, commands exited 4, and took effect.
 - [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
 - [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.
 - [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.

@@ -71,6 +71,11 @@ func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
 	play(t, "drain-stalls-beside-zone-in-maintenance")
 }
 
+func TestFastKeeperStallsTimestamps(t *testing.T) {
+	knownbug.Expect(t, "fast-keeper-stalls-timestamps", "FAULT: ")
+	play(t, "fast-keeper-stalls-timestamps")
+}
+
 func TestFeedStaysOff(t *testing.T) {
 	knownbug.Expect(t, "feed-stays-off", "FAULT: ")
 	play(t, "feed-stays-off")
@@ -186,6 +191,16 @@ func TestMoveReplacesWrongReplica(t *testing.T) {
 	play(t, "move-replaces-wrong-replica")
 }
 
+func TestOutdatedGroupOverwritesSoundLog(t *testing.T) {
+	knownbug.Expect(t, "outdated-group-overwrites-sound-log", "FAULT: ")
+	play(t, "outdated-group-overwrites-sound-log")
+}
+
+func TestPauseBesideLostRack(t *testing.T) {
+	knownbug.Expect(t, "pause-beside-lost-rack", "FAULT: ")
+	play(t, "pause-beside-lost-rack")
+}
+
 func TestPauseDropsVoters(t *testing.T) {
 	knownbug.Expect(t, "pause-drops-voters", "FAULT: ")
 	play(t, "pause-drops-voters")
@@ -239,6 +254,21 @@ func TestRecoveryNeedsFullDisk(t *testing.T) {
 func TestRegroupBesideCutLink(t *testing.T) {
 	knownbug.Expect(t, "regroup-beside-cut-link", "FAULT: ")
 	play(t, "regroup-beside-cut-link")
+}
+
+func TestRenewalByWrongAuthority(t *testing.T) {
+	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
+	play(t, "renewal-by-wrong-authority")
+}
+
+func TestRestoreBesideOffKeepersForgetsRemoval(t *testing.T) {
+	knownbug.Expect(t, "restore-beside-off-keepers-forgets-removal", "FAULT: ")
+	play(t, "restore-beside-off-keepers-forgets-removal")
+}
+
+func TestRevokedSignerHidesRevocation(t *testing.T) {
+	knownbug.Expect(t, "revoked-signer-hides-revocation", "FAULT: ")
+	play(t, "revoked-signer-hides-revocation")
 }
 
 func TestRouteMemoryExceeded(t *testing.T) {
