@@ -1108,6 +1108,10 @@ A second reading, by a model that did not write the change, found it as strict: 
 `TestARevokedStorageNodeIsNotCalled` revokes the only storage node, and required that command to succeed. That node is the only keeper. If it is cut
 off before it has stored the next roll, a restore would forget the revocation ([restore-forgets-revocation](bugs/restore-forgets-revocation.md)). The test now also
 accepts the answer that it is in force, but not saved. Its check that the client stops calling the node is unchanged.
+The last step of `TestRevokingACertificateSparesAnotherIssuersWithTheSameNumber` is the same case, and has the same change.
+
+`TestRevokeSaysWhenItIsInForceEverywhere` froze the only node, and required a success that names it as unconfirmed. That success was the bug.
+It now freezes one node of three. Its assertions are unchanged.
 
 ## The probe's stale view
 

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -155,7 +156,11 @@ func TestRevokingACertificateSparesAnotherIssuersWithTheSameNumber(t *testing.T)
 	s.until(cmdline.ExitUnavailable, "ready --certs certs/second "+node, "")
 	s.shows("node list --certs certs/s", " up ")
 
-	s.shows("cert revoke --serial 2 --any-issuer --yes", "^Revoked")
+	// That revokes the only keeper of the roll, which may be cut off before it has stored this.
+	said, _ := s.command("cert revoke --serial 2 --any-issuer --yes").CombinedOutput()
+	if !regexp.MustCompile("^Revoked|are in force, but").Match(said) {
+		t.Fatalf("the revocation says: %s", said)
+	}
 	labtest.Await(t, func() error {
 		if _, err := s.try("node list --certs certs/s", 0, ""); err == nil {
 			return errors.New("the node's certificate is still accepted")

@@ -25,6 +25,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [regroup-large-log](regroup-large-log.md): no leader after a power cut, if a log was slow to send.
 - [removal-as-disk-fills](removal-as-disk-fills.md): removing a member that is down, just as another's disk fills, stops the group.
 - [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
+- [removed-member-runs-beside-cut-link](removed-member-runs-beside-cut-link.md): a removed member does not stop while its link to the leader is cut.
 - [replace-drops-live-member](replace-drops-live-member.md): `member replace` removed a running member at once, if its link to the leader was cut.
 - [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
 - [running-members-exit-after-64-lists](running-members-exit-after-64-lists.md): members that had kept their `--peers` all exited after 64 further lists.
@@ -72,6 +73,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [disk-lost-across-restore](disk-lost-across-restore.md): after a slow restore, the ranges of a lost disk wait for an operator.
 - [first-node-after-restore](first-node-after-restore.md): the first storage node cannot join a restored cluster.
 - [forgotten-dead-node](forgotten-dead-node.md): one dead node that a restore forgot stops all its ranges.
+- [full-log-blocks-restore](full-log-blocks-restore.md): one storage node's full log stops `restore`, which hides the reason and speaks of theft.
 - [hasty-recovery](hasty-recovery.md): a recovery ended a regrouping that was under way, and was not finished.
 - [id-beyond-horizon](id-beyond-horizon.md): a restore could give a new node's ID again.
 - [ids-outrun-their-floor](ids-outrun-their-floor.md): large splits took IDs faster than their floor grew.

@@ -115,6 +115,9 @@ func (r *runner) execute(ctx context.Context, j job) (output string, took timing
 	defer log.Close()
 	// A test has 20 minutes on 16 cores or more, and longer in proportion on fewer.
 	timeout := 20 * time.Minute * time.Duration(max(1, 16/r.cores))
+	if j.yields() {
+		timeout *= 3 // It may get hardly any processor time until all the others have ended.
+	}
 	cmd := exec.CommandContext(ctx, r.binary(j.dir), "-test.v", "-test.run=^"+j.name+"$",
 		"-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout))
 	cmd.Dir = j.dir

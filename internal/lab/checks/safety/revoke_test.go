@@ -177,8 +177,10 @@ func TestRevokingAServerCutsItOffUntilItHasANewCertificate(t *testing.T) {
 
 func TestRevokeSaysWhenItIsInForceEverywhere(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
+	// The two nodes that stay awake are enough keepers to save a revocation.
+	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 3})
 	awaitNodesInLog(t, c, labtest.Leader(t, c))
+	labtest.AwaitNotaries(t, c) // Seats are given out only once a roll has them.
 	node := c.Stores[0]
 	revoke := func(want string) error {
 		said, err := certCommand(t, c, "revoke", "--role", "member", "--name", "robbed", "--yes")

@@ -86,6 +86,11 @@ func TestFullDiskNodeSpins(t *testing.T) {
 	play(t, "full-disk-node-spins")
 }
 
+func TestFullLogBlocksRestore(t *testing.T) {
+	knownbug.Expect(t, "full-log-blocks-restore", "FAULT: ")
+	play(t, "full-log-blocks-restore")
+}
+
 func TestGCCallEndsTransactionAtSafePoint(t *testing.T) {
 	knownbug.Expect(t, "gc-call-ends-transaction-at-safe-point", "FAULT: ")
 	play(t, "gc-call-ends-transaction-at-safe-point")
@@ -254,6 +259,11 @@ func TestRecoveryNeedsFullDisk(t *testing.T) {
 func TestRegroupBesideCutLink(t *testing.T) {
 	knownbug.Expect(t, "regroup-beside-cut-link", "FAULT: ")
 	play(t, "regroup-beside-cut-link")
+}
+
+func TestRemovedMemberRunsBesideCutLink(t *testing.T) {
+	knownbug.Expect(t, "removed-member-runs-beside-cut-link", "FAULT: ")
+	play(t, "removed-member-runs-beside-cut-link")
 }
 
 func TestRenewalByWrongAuthority(t *testing.T) {
