@@ -278,3 +278,27 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - On an overloaded machine, `TestLargeRouteQueriesDoNotFillAMember` once saw 2,036 MB, and `TestDeletingASpanGivesTheDiskSpaceBack` once ran out of time. Neither was traced.
 - By reading, a member that is first named in a recovery's second survey counts as a survivor, though its promise is not checked.
 - By reading, a `BatchGet` of large values can have 256 replies under way, since only requests are counted.
+
+## From the checks of the fixes of time, recovery and guards
+
+These come from independent checks and from the fixes' authors, all of them models. None has a test.
+
+| lead | evidence |
+|---|---|
+| Five members of which two are dead elect no successor if the leader is cut from one survivor. | 5 of 5 seeds in the simulator, also at 92fad4cc. |
+| A leader with a round trip of 600 ms, beside a rebooted follower, left no leader for 30 s. | Seen once, without storage nodes. |
+| `TestPaymentsGoOnThroughTheLossOfAZone/three` failed, and its output was lost. | Seen once, on crowded cores. |
+| Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. |
+| 128 tellers with deadlines of 500 ms made almost no commits on one key. Cancelled commits may leave locks for 3 s. | Seen once, with the client of 92fad4cc too. |
+| 128 transactions of 4,000 keys at once all timed out. | Seen on three crowded cores, at 92fad4cc too. |
+| A shielded gateway that reached only one follower had no route for about 20 s. | Seen twice. |
+| Above about 7,000 gateways, Check frames come less often than the shortest lifetime, so holds might lapse. | Read. |
+| A `restore` that is interrupted during its survey advises naming running nodes in `--switched-off`. | Seen twice. |
+| After a restore just after `node remove`, every range waited for a dead node that had newly joined. | Seen once. |
+| `raw convert` after a partial `raw drop` revives keys that the application has deleted. | Read. |
+| An unproven leader's `status` ends with "no member leads". | Seen. |
+| `node remove` during a proof may cause a false `log-outdated`. An outdated log may accept a certificate whose revocation it has lost. | Read. |
+| At level 1, `admit_client_go` comes back on if this release set it, and 92fad4cc took it away. | Read. |
+| `status` says HEALTHY while the leader's log is full, and while a server refuses its certificate files. | The first was seen. |
+| A storage node's batch streams charge a running request for about a ninth of its memory. | Read. |
+| `bytes_per_s=1.000` stores 1, and `backup -` writes a file of that name. An unfinished `range recover --json` says `"gave_up": false`. | Seen. |

@@ -1148,3 +1148,9 @@ It found the moved mutants caught, but by narrower tests. `TestARecoveryThatIsOv
 | `TestALargeStateTravelsOnceAndInPieces`, "a restore" | It requires that every member has exactly the records from before. A recovery's plan [now adds one](bugs/purge-after-recover.md), so the scene founds its log without that. No limit has changed. |
 | The mutant "no mark for resolvers" | `TxnStatus` [now asks as a resolver does](bugs/status-at-other-key.md), so the mutant also hit our own client, and failed with either of two messages. It now hits only `client-go`, whose message it must still cause. |
 | `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` | A collection [now keeps outcomes for a while](bugs/rebuild-rolls-back-committed-lock.md), so it first waits until its own is gone. Its assertions are unchanged. |
+
+## A greedy relay that had no time to be greedy
+
+`TestGreedIsCaughtWithoutSharingByIdentity/relay` missed its mutant in CI, and in 1 of 12 further runs. The first guess was that timestamps began ahead of the clock, which 40 runs ruled out.
+They showed the relay's count standing near 150 ms for up to 16 steps, and then leaping. The steps moved the member's clock, but took almost no real time, and the member renews
+its limits on a real timer. Each step now also lasts 10 ms, as the gateway's steps always did. No limit has changed, and the attacker has more chances, also against the real program.

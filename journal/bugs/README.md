@@ -15,6 +15,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
 - [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.
 - [fast-keeper-stalls-timestamps](fast-keeper-stalls-timestamps.md): one storage node's fast clock turns a pause of 3 s into half a minute without timestamps.
+- [fleet-keeps-timestamps-down](fleet-keeps-timestamps-down.md): after two members were off for 10 s, the gateways' tunnels kept timestamps down.
 - [floor-ends-reserve](floor-ends-reserve.md): two seconds without a leader stop timestamps until the storage nodes return.
 - [keepers-in-one-zone](keepers-in-one-zone.md): the loss of the largest zone stops timestamps.
 - [late-election-old-time](late-election-old-time.md): the first timestamps after a pause were as old as the pause.

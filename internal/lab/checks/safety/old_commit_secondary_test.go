@@ -205,7 +205,7 @@ func TestAReadIsPassedOnByANodeThatHasLostTheCoordinator(t *testing.T) {
 	// If the primary's range holds an election, only the coordinator can tell of it. The scene is
 	// then played again.
 	var rival *txnkv.KVTxn
-	for {
+	for range 5 {
 		leader, _, _ := s.leaderOf(string(keycodec.Encode(primary)))
 		labtest.Await(t, func() error {
 			_, err := pay(ctx)

@@ -143,6 +143,7 @@ func countRelay(t *testing.T, binary string) error {
 		s.await("the honest gateway's timestamp", s.servesHonestGateway)
 		// In each 10 ms, the relay asks for the timestamps of 40 ms.
 		s.advance(10 * time.Millisecond)
+		time.Sleep(10 * time.Millisecond) // The member makes room for more on a real timer.
 		s.await("the replies to the relay", func(ctx context.Context) bool {
 			return relay.pollAndWait(ctx, 10)
 		})
