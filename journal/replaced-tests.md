@@ -1154,3 +1154,8 @@ It found the moved mutants caught, but by narrower tests. `TestARecoveryThatIsOv
 `TestGreedIsCaughtWithoutSharingByIdentity/relay` missed its mutant in CI, and in 1 of 12 further runs. The first guess was that timestamps began ahead of the clock, which 40 runs ruled out.
 They showed the relay's count standing near 150 ms for up to 16 steps, and then leaping. The steps moved the member's clock, but took almost no real time, and the member renews
 its limits on a real timer. Each step now also lasts 10 ms, as the gateway's steps always did. No limit has changed, and the attacker has more chances, also against the real program.
+
+## Second readings of the changes since 8160c5b0
+
+Models that wrote none of them read the changes above, from "A revocation that no keeper can save" on. They called the revocation's test weaker, as its entry says, and the others as strict,
+apart from those under "Members that ask the keepers first". The restore's scene first replaced all of the plan's records, and on their advice now drops only the new one.

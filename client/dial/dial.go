@@ -70,11 +70,11 @@ func AwaitLookups(ctx context.Context, addrs []string) {
 	lookups.Wait()
 }
 
-// Foresee begins the first lookup of a host that may have to be dialled later, when DNS could be
-// down. It does not wait, and does nothing if that host has been looked up before.
+// Foresee begins a lookup of a host that may have to be dialled later, when DNS could be
+// down. It does not wait, and does nothing if that host has been found before.
 func Foresee(addr string) {
 	if n, _ := nameIn(addr); n != nil {
-		n.lookUpOnce()
+		n.lookUpIfUnknown()
 	}
 }
 

@@ -138,10 +138,10 @@ func (n *name) awaitsNameServer() bool {
 	return len(n.ips) == 0 && (hasFailed || isLate)
 }
 
-func (n *name) lookUpOnce() {
+func (n *name) lookUpIfUnknown() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.askedAt.IsZero() {
+	if len(n.ips) == 0 && time.Since(n.askedAt) >= maxPause {
 		n.lookUpIfDue()
 	}
 }

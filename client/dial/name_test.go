@@ -245,12 +245,15 @@ func TestARealSocketIsDialledByNameAndKnownToBeClosed(t *testing.T) {
 
 func TestANameThatWasForeseenOutlastsDNS(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
+		w.answers(never)
+		w.lookUpIfUnknown()
+		time.Sleep(time.Minute)
 		w.answers(time.Millisecond, "one")
 		for range 3 {
-			w.lookUpOnce()
+			w.lookUpIfUnknown()
 			time.Sleep(time.Minute)
 		}
-		if lookups := w.lookups.Load(); lookups != 1 {
+		if lookups := w.lookups.Load(); lookups != 2 {
 			t.Errorf("it was looked up %d times", lookups)
 		}
 		w.answers(never)

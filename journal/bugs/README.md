@@ -215,6 +215,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
 - [deleted-directory-counts-as-sound](deleted-directory-counts-as-sound.md): a node whose directory was deleted went on confirming writes.
 - [deleted-space](deleted-space.md): deleting large values frees no disk.
+- [deleted-tables-count-as-sound](deleted-tables-count-as-sound.md): a node whose tables were deleted goes on confirming writes.
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
 - [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.

@@ -9,9 +9,10 @@
 **Cause.** A process [remembers only the names that it has dialled](../dialling-by-name.md), and a gateway dials only leaders. The test passed unless the cut
 ended with a leader that the gateway had never called.
 
-**Fix.** When a gateway uses a route, it looks up each replica's name that it has never looked up (`dial.Foresee`).
+**Fix.** When a gateway uses a route, it looks up each replica's name that it has yet to find (`dial.Foresee`).
 
 **Cost.** One lookup for each gateway and node, a little sooner than before, and a look at the table of names for each replica of each request.
 A replica that is added while DNS is down still cannot be found.
 
-**Test.** `TestAGatewayReachesARangesNextLeaderWhileDNSIsBroken`.
+**Tests.** `TestANameThatWasForeseenOutlastsDNS` and `TestAGatewayReachesARangesNextLeaderWhileDNSIsBroken`. On crowded cores the second also passed
+without the fix, probably because a slow call makes a gateway ask the other replicas.

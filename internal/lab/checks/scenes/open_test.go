@@ -46,6 +46,11 @@ func TestDeadNodeConnectionNotRedialled(t *testing.T) {
 	play(t, "dead-node-connection-not-redialled")
 }
 
+func TestDeletedTablesCountAsSound(t *testing.T) {
+	knownbug.Expect(t, "deleted-tables-count-as-sound", "FAULT: ")
+	play(t, "deleted-tables-count-as-sound")
+}
+
 func TestDrainAcceptedWithoutRoom(t *testing.T) {
 	knownbug.Expect(t, "drain-accepted-without-room", "FAULT: ")
 	play(t, "drain-accepted-without-room")

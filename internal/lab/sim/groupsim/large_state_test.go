@@ -81,7 +81,7 @@ func TestALargeStateTravelsOnceAndInPieces(t *testing.T) {
 		},
 		"a restore": func(s scene, a, b, c *Member) {
 			restored := s.successor(a)
-			restored.Records = a.node.State().Records // The plan adds one, for purges of routes.
+			delete(restored.Records, "placement/route-purge") // The plan has added this.
 			b.PutBackDisk(leadership.Founding(restored))
 			a.PutBackDisk(leadership.Log{})
 			c.PutBackDisk(leadership.Log{})
