@@ -14,5 +14,5 @@ ended with a leader that the gateway had never called.
 **Cost.** One lookup for each gateway and node, a little sooner than before, and a look at the table of names for each replica of each request.
 A replica that is added while DNS is down still cannot be found.
 
-**Tests.** `TestANameThatWasForeseenOutlastsDNS` and `TestAGatewayReachesARangesNextLeaderWhileDNSIsBroken`. On crowded cores the second also passed
-without the fix, probably because a slow call makes a gateway ask the other replicas.
+**Test.** `TestANameThatWasForeseenOutlastsDNS`, which covers the table of names only. A scene on real processes, which froze each node in turn, passed without the fix in 2 of 2 runs,
+and was not kept. So the cause rests on the error message and on reading.

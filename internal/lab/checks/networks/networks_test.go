@@ -100,23 +100,6 @@ func TestALeaderWhoseLinkDropsLargePacketsLosesTheLead(t *testing.T) {
 	s.awaitStatus("HEALTHY")
 }
 
-// Each node stops in turn, so the range comes to be led by one that the gateway has never called.
-func TestAGatewayReachesARangesNextLeaderWhileDNSIsBroken(t *testing.T) {
-	s := newSite(t, 3)
-	s.start()
-	s.awaitStatus("HEALTHY")
-	labtest.AwaitNotaries(t, s.Cluster)
-	db := labtest.DB(t, s.Cluster)
-	s.mustCommit(db)
-	s.awaitStatus("HEALTHY")
-	s.names.Set(nameserver.Fault{DeniesNames: true})
-	for _, n := range s.Stores {
-		n.Freeze()
-		s.mustCommit(db)
-		n.Thaw()
-	}
-}
-
 func TestEveryProcessReconnectsWhileDNSIsBroken(t *testing.T) {
 	for name, fault := range map[string]nameserver.Fault{
 		"dead":            {IsDead: true},
