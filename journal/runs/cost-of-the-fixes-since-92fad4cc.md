@@ -1,0 +1,26 @@
+# What the fixes since 92fad4cc cost
+
+Timestamps show no cost beyond the noise. Transfers were slower in all three pairs of runs, by 10 to 13% at the median in two, and by far more in one. That is not traced.
+
+The two commits ran alternately, three times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all three runs, in ms. Every answer was checked, and none was wrong.
+
+## At 1744aa9e
+
+The cluster was that of `meridian-lab dev --no-load`, without TLS. `bench timestamps` had 400 gateways, `--skew 1`, and 200,000 requests a second for 5 s. `bench bank` had 100 transfers a second for 10 s.
+
+| wait | 92fad4cc | 1744aa9e |
+|---|---|---|
+| Our client, p99 | 2.3, 8.4, 7.2 | 2.3, 9.5, 2.2 |
+| The polled client, p99 | 5.9, 3.3, 14.8 | 8.6, 12.5, 3.6 |
+| PD's client, p99 | 11.7, 9.5, 10.6 | 15.0, 15.1, 7.5 |
+| A transfer, median | 23.0, 23.0, 21.6 | 54.3, 25.3, 24.3 |
+| A transfer, p99 | 74, 68, 67 | 315, 142, 76 |
+
+## At 311096ad
+
+This was `bench failover --tls`, with the same gateways, and three faults of each kind in each run.
+
+| worst stall | 92fad4cc | 311096ad |
+|---|---|---|
+| The leader is killed | 19.4, 19.1, 18.1 | 19.5, 33.7, 21.9 |
+| The leader is frozen | 18.9, 19.0, 21.1 | 17.4, 21.3, 18.8 |
