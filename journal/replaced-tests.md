@@ -1159,3 +1159,10 @@ its limits on a real timer. Each step now also lasts 10 ms, as the gateway's ste
 
 Models that wrote none of them read the changes above, from "A revocation that no keeper can save" on. They called the revocation's test weaker, as its entry says, and the others as strict,
 apart from those under "Members that ask the keepers first". The restore's scene first replaced all of the plan's records, and on their advice now drops only the new one.
+Another read "The lead of a new generation", and found that test exact, with a longer wait. The mutant "doubted time has not passed" is now caught by a wrong time, and not by a wrong order, which is weaker.
+The changes to the two later tests of revocations, and to the greedy relay, have had no second reading.
+
+## A mutant that was caught by one of three cases
+
+"A node counts twice" in `TestMutantsOfTheRouteCheckerAreCaught` failed in CI. It was always caught, but in 1,861 of 9,000 runs by a later case than the one that it names, since that one needs
+the agreement to arrive before the objection. A new case fixes that order in simulated time, and two mutants now name it. All the old cases stay. This has had no second reading.

@@ -34,6 +34,9 @@ func askByAddr(ctx context.Context, addr string, q Question) ([]byte, string, er
 		return []byte{Agreed | Pinned}, "thief", nil
 	case "objects":
 		return []byte{0}, addr, nil
+	case "objects late":
+		time.Sleep(time.Microsecond) // In simulated time, every prompt answer comes first.
+		return []byte{0}, addr, nil
 	case "says nothing":
 		return nil, addr, nil
 	case "hangs":
@@ -86,6 +89,7 @@ func TestARouteHoldsOnlyIfNoMajorityCanHaveChangedIt(t *testing.T) {
 		{nil, false},
 		{[]string{"agrees"}, true},
 		{[]string{"agrees", "agrees"}, true},
+		{[]string{"agrees", "objects late"}, false},
 		{[]string{"agrees", "objects"}, false},
 		{[]string{"agrees", "is down"}, false},
 		{[]string{"agrees", "hangs"}, false},

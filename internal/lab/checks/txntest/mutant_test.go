@@ -48,10 +48,10 @@ func TestMutantsOfTheClientAreCaught(t *testing.T) {
 func TestMutantsOfTheRouteCheckerAreCaught(t *testing.T) {
 	for name, m := range map[string]struct{ file, old, new, says string }{
 		"one replica is enough": {"checker.go",
-			"(len(route.Replicas) + 1) / 2", "1", `"objects"], the route`},
+			"(len(route.Replicas) + 1) / 2", "1", `"objects late"], the route`},
 		"names do not count": {"check.go", "v.name != answeredBy", "true", `"thief"], the route`},
 		"a node counts twice": {"check.go",
-			"Contains(c.agreed, v.from.id)", "Contains(c.agreed, 0)", `"objects"], the`},
+			"Contains(c.agreed, v.from.id)", "Contains(c.agreed, 0)", `"objects late"], the`},
 		"a pin needs no timestamp": {"check.go", " && v.from.wantsPins", "", "pins unasked"},
 	} {
 		t.Run(name, func(t *testing.T) {
