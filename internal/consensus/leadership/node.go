@@ -98,6 +98,8 @@ type Node struct {
 	election election
 	detector detector
 	calls    callability
+	// answering is set only while a message is taken that came by a detour.
+	answering detour
 	// hasBacklog is from ObserveBacklog.
 	hasBacklog bool
 	// lacksPromptMajority is as of the last tick (slowleader.go).

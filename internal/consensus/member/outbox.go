@@ -52,13 +52,13 @@ type letter struct {
 }
 
 // maxBacklogFor is for a path that carries datagrams. A small message has then gone as one, and
-// the messages of a regrouping are repeated at every ping. Neither should delay a message that is
+// the messages of a regrouping or on a detour are repeated. Neither should delay a message that is
 // sent only once, and the former must leave room for the latter.
 func maxBacklogFor(m leadership.Message, bytes int) int {
 	switch {
 	case bytes <= fastlane.MaxDatagramBody:
 		return 1
-	case m.Evidence != nil || m.Admission != nil || m.Proposal != nil:
+	case m.Evidence != nil || m.Admission != nil || m.Proposal != nil || m.Detoured != nil:
 		return 2 * fastlane.MaxDatagramBody
 	}
 	return 0
