@@ -59,6 +59,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [after-the-election](after-the-election.md) | How three bursts of work, which cost more than the election itself, were avoided. |
 | [sick-links](sick-links.md) | How a frontend goes round a bad link, and when leadership moves. |
 | [lagging-leaders](lagging-leaders.md) | How a leader behind a full link is replaced, and what noisy members, blocked UDP and zones needed. |
+| [detours-between-members](detours-between-members.md) | How a member gets its vote, or learns of its removal, beside a cut link. |
 | [trial-calls](trial-calls.md) | How a leader that is heard, but cannot be called, loses the lead. |
 | [dialling-by-name](dialling-by-name.md) | Why no reconnection waits for DNS. |
 | [operating-assumptions](operating-assumptions.md) | What the servers assume of their hosts and libraries. |

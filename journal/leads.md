@@ -266,7 +266,6 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
   had probably panicked. The test no longer hides such a panic, and then passed about 8,000 scenes. The cause is unknown.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
 - On an overloaded machine, a few seeds of the storage simulator [did not repeat their digests](taking-the-node-apart.md).
-- `TestCongestionStorms -seed=88100027` fails, and replays. One member of three is dead, another's disk takes 519 ms, and 5% of the packets are lost. The two verified members serve nothing in 40 s. The cause is unknown.
 
 ## Zones
 
@@ -276,7 +275,6 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 - `range move` can replace the wrong replica, because `voterToRemoveBeside` ranks an absent voter before the named one. A requested move should wait instead. It has no marked test.
 - On an overloaded machine, `TestLargeRouteQueriesDoNotFillAMember` once saw 2,036 MB, and `TestDeletingASpanGivesTheDiskSpaceBack` once ran out of time. Neither was traced.
-- By reading, a member that is first named in a recovery's second survey counts as a survivor, though its promise is not checked.
 - By reading, a `BatchGet` of large values can have 256 replies under way, since only requests are counted.
 
 ## From the checks of the fixes of time, recovery and guards
@@ -285,7 +283,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 
 | lead | evidence |
 |---|---|
-| Five members of which two are dead elect no successor if the leader is cut from one survivor. | 5 of 5 seeds in the simulator, also at 92fad4cc. |
 | A leader with a round trip of 600 ms, beside a rebooted follower, left no leader for 30 s. | Seen once, without storage nodes. |
 | `TestPaymentsGoOnThroughTheLossOfAZone/three` failed, and its output was lost. | Seen once, on crowded cores. |
 | Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. |

@@ -1166,3 +1166,9 @@ The changes to the two later tests of revocations, and to the greedy relay, have
 
 "A node counts twice" in `TestMutantsOfTheRouteCheckerAreCaught` failed in CI. It was always caught, but in 1,861 of 9,000 runs by a later case than the one that it names, since that one needs
 the agreement to arrive before the objection. A new case fixes that order in simulated time, and two mutants now name it. All the old cases stay. This has had no second reading.
+
+## A storm that killed a voter during a demotion
+
+`TestCongestionStorms` kills a minority at its end only if all members vote. It judged that by the applied list, and so killed one of two voters if a demotion was still in the log ([slow-disk-and-loss](bugs/slow-disk-and-loss.md)).
+It now looks at the logs too. Its limits and seeds are unchanged. `TestTwoMembersComeBackIfTheThirdDiesDuringADemotion` succeeds the marked `TestTwoMembersServeDespiteASlowDiskAndLoss`. It stages that history, with a roll,
+and demands service within the 45 s of a recovery, where the old test demanded an election within 40 s that the promises rule out. This has had no second reading.

@@ -245,7 +245,7 @@ inline surveyAgain(j) {
 	}
 }
 
-/* Without an operator, a survivor that falls silent is from then on like any silent member. */
+/* A survivor that falls silent, or cannot write, is from then on like any silent member. */
 inline giveUpOn(j) {
 	d_step {
 		I.phase == PROMISED && j != me && HAS(I.survivors & ~I.answered, j) ->

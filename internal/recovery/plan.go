@@ -171,6 +171,7 @@ func (s Survey) supporters(
 		// An old log may list a few voters that have long been a minority. So a voter with a later
 		// log is not counted here, but by its own list when its turn comes.
 		return voter == nil || voter.Status.DiskState != leadership.Verified ||
+			cannotWrite(voter) ||
 			voter.Log.Voter != listed.Voter || leadership.CompareLogs(voter.Log, m.Log) > 0
 	})
 	return able.Addrs(), len(able) > len(voters)/2

@@ -23,6 +23,16 @@ func survives(m *leadership.RecoveryInfo, cluster uint64) bool {
 	return m != nil && (m.Status.Cluster == cluster || m.Status.Cluster == 0)
 }
 
+// cannotWrite says that a member has answered, but can store no promise. It counts as silent.
+func cannotWrite(m *leadership.RecoveryInfo) bool {
+	self, _ := m.Status.Member(m.Status.Name)
+	return self.DiskHangs
+}
+
+func hasPromised(m *leadership.RecoveryInfo, generation uint64) bool {
+	return m.Status.Generation >= generation && m.Stored
+}
+
 // Survivors are the members that must promise a new generation of a cluster.
 func (s Survey) Survivors(cluster uint64) leadership.Members {
 	var survivors leadership.Members
@@ -43,7 +53,8 @@ func (s Survey) Survivors(cluster uint64) leadership.Members {
 // can serve or change its log, so the floors from this survey cannot become out of date.
 //
 // Without an operator, a survivor that has fallen silent is left out if the plan holds without it.
-// That is the plan which would have been made had it been silent from the start.
+// That is the plan which would have been made had it been silent from the start. One that cannot
+// write is left out in the same way, with an operator too.
 func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, error) {
 	var silent error
 	for _, addr := range slices.Sorted(maps.Keys(earlier.Members)) {
@@ -54,9 +65,9 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 			// It has no part in either generation.
 		case is != nil && is.Status.Generation > generation:
 			return Plan{}, leadership.ErrOvertaken
-		case is == nil && s.Unattended:
+		case (is == nil && s.Unattended) || (is != nil && cannotWrite(is)):
 			silent = fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
-		case is == nil || is.Status.Generation < generation || !is.Stored:
+		case is == nil || !hasPromised(is, generation):
 			return Plan{}, fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
 		}
 	}

@@ -67,8 +67,17 @@ func (s Survey) oldMembers(listed leadership.Members, c rollCall) leadership.Mem
 	return all
 }
 
-// survivor returns nil unless a member has answered a recovery as itself.
+// survivor returns nil unless a member has stored its promise, or can be expected to.
 func (s Survey) survivor(m leadership.Member, cluster uint64) *leadership.RecoveryInfo {
+	info := s.answerOf(m, cluster)
+	if info == nil || cannotWrite(info) || (s.promised != 0 && !hasPromised(info, s.promised)) {
+		return nil
+	}
+	return info
+}
+
+// answerOf returns nil unless a member has answered a recovery as itself.
+func (s Survey) answerOf(m leadership.Member, cluster uint64) *leadership.RecoveryInfo {
 	info := s.Members[m.Addr]
 	if s.isRestore || !survives(info, cluster) || info.Status.Name != m.Name {
 		return nil
@@ -174,7 +183,7 @@ func (s Survey) checkNames(state leadership.State, members leadership.Members) e
 		case !isMember && !isNode:
 			return fmt.Errorf("--switched-off %.80q is neither the name of an old member nor the "+
 				"ID of a storage node: run the command without it to see whom to name", name)
-		case isMember && s.survivor(members[i], state.Cluster) != nil:
+		case isMember && s.answerOf(members[i], state.Cluster) != nil:
 			return fmt.Errorf("member %s answers at %s, so it is not switched off: check which "+
 				"machines you have stopped", name, members[i].Addr)
 		}

@@ -63,7 +63,10 @@ func (t *Timer) Observe(now time.Duration, status leadership.Status) {
 	t.status = status
 	_, hadMajority := t.placeAmongHeard()
 	for _, m := range status.Members {
-		if !m.Up {
+		if m.DiskHangs {
+			t.giveUpOn(m)
+		}
+		if !m.Up || m.DiskHangs {
 			continue
 		}
 		t.heardUntil[m.Name] = now + signMemory
@@ -83,11 +86,21 @@ func (t *Timer) Observe(now time.Duration, status leadership.Status) {
 	}
 }
 
+// giveUpOn takes a member that cannot write for a silent one. It may have found that out only by
+// beginning a recovery, which the next member then takes over.
+func (t *Timer) giveUpOn(m leadership.MemberStatus) {
+	delete(t.heardUntil, m.Name)
+	if m.Recovering {
+		t.rivalUntil = 0
+		t.stuckSince = min(t.stuckSince, t.now-leastStuck)
+	}
+}
+
 // hasAllThatItNeeds says that every member is up, and that nothing bars a regrouping.
 func (t *Timer) hasAllThatItNeeds() bool {
 	stale := 0
 	for _, m := range t.status.Members {
-		if !m.Up {
+		if !m.Up || m.DiskHangs {
 			return false
 		}
 		if m.DiskState == leadership.Stale {
@@ -141,16 +154,15 @@ func (t *Timer) ownTurn() time.Duration {
 	return time.Duration(place) * turn
 }
 
-// placeAmongHeard counts the members that this one hears and that come before it by name.
+// placeAmongHeard counts the members that this one hears and that come before it by name. A
+// member that cannot write does not even count itself, and is in no majority.
 func (t *Timer) placeAmongHeard() (place int, isMajority bool) {
-	heard := 0
-	for _, m := range t.status.Members {
-		if m.Name == t.status.Name {
-			place = heard
-		}
-		if t.now < t.heardUntil[m.Name] {
-			heard++
+	isHeard := func(m leadership.Member) bool { return t.now < t.heardUntil[m.Name] }
+	members := t.status.Peers()
+	for _, m := range members {
+		if m.Name < t.status.Name && isHeard(m) {
+			place++
 		}
 	}
-	return place, heard > len(t.status.Members)/2
+	return place, t.now < t.heardUntil[t.status.Name] && members.CanRecoverWith(isHeard)
 }

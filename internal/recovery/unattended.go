@@ -28,15 +28,19 @@ func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
 	if isBehind || state.Generation < rollGeneration {
 		return errors.New("the roll shows that the survivors lack the latest entries of the log")
 	}
-	for _, members := range []leadership.Members{state.Members, c.newest.Members} {
-		survivors := 0
-		for _, m := range members {
-			if s.survivor(m, state.Cluster) != nil {
-				survivors++
-			}
+	// A roll does not say who votes, but the log has all that came before it.
+	rolled := slices.Clone(c.newest.Members)
+	for i, m := range rolled {
+		if logged, _ := state.Members.Find(m.ID()); logged.Addr == m.Addr {
+			rolled[i] = logged
 		}
-		if survivors <= len(members)/2 {
-			return fmt.Errorf("only %d of the members %s answer", survivors, members)
+	}
+	survives := func(m leadership.Member) bool { return s.survivor(m, state.Cluster) != nil }
+	for _, members := range []leadership.Members{state.Members, rolled} {
+		if !members.CanRecoverWith(survives) {
+			absent := slices.DeleteFunc(slices.Clone(members), survives)
+			return fmt.Errorf("only %d of the members %s answer, and can write",
+				len(members)-len(absent), members)
 		}
 	}
 	mayBeIntact := func(m leadership.Member) bool {

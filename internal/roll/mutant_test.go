@@ -170,7 +170,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a new leader shows what it inherits", inPlacement, "TestWhateverWasTold", "a recovery",
 			"internal/placement/leader.go", "l.shownCommits.begun.Store(1)", ""},
 		{"a minority recovers by itself", inSim, "TestAMinorityNever", "one member of three",
-			unattendedGo, "survivors <= len(members)/2", "survivors == 0"},
+			unattendedGo, "!members.CanRecoverWith(survives)", "false"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

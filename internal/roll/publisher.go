@@ -107,6 +107,8 @@ type Publisher struct {
 	// records are those of the latest roll, which this leader published at publishedAt.
 	records     map[string][]byte
 	publishedAt time.Duration
+	// offeredAt is 0, or when that roll had been committed, which on slow disks is seconds later.
+	offeredAt time.Duration
 	// publishedBy is 0, or an index by which the log had that roll.
 	publishedBy uint64
 	// isOnEveryMember says whether every member has stored the log up to an index.
@@ -176,7 +178,10 @@ func (p *Publisher) renew(
 		return nil, nil // A few nodes of our own could otherwise stop a cluster of TiKV's.
 	}
 	next := p.draft(now, state, contents, ledger)
-	isPatient := isOwn && !ledger.IsSettled && now-p.publishedAt < patience
+	if isOwn && p.offeredAt == 0 {
+		p.offeredAt = now
+	}
+	isPatient := isOwn && !ledger.IsSettled && now-p.offeredAt < patience
 	// The roll's deadline draws near even while the group's clock leaves time out.
 	isOld := now-p.publishedAt >= renewMillis*time.Millisecond
 	switch {
@@ -188,6 +193,7 @@ func (p *Publisher) renew(
 	case !isOwn || isOld || p.isOutdated(ledger.Latest, next, state):
 		p.records = contents.Records
 		p.publishedAt = now
+		p.offeredAt = 0
 		p.publishedBy = 0
 		return ledger.publishing(next, state), nil
 	}

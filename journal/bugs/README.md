@@ -31,6 +31,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [rival-proposers](rival-proposers.md): two members proposed to regroup, and waited for each other for ever.
 - [running-members-exit-after-64-lists](running-members-exit-after-64-lists.md): members that had kept their `--peers` all exited after 64 further lists.
 - [session-published-early](session-published-early.md): a frontend's loops could find a session before its features were set.
+- [silent-leader-lengthens-log](silent-leader-lengthens-log.md): three members of five elected nobody beside one cut link.
 - [slow-clock-stops-timestamps](slow-clock-stops-timestamps.md): one slow wall clock turned a pause into a lasting stop.
 - [slow-disks-never-elect](slow-disks-never-elect.md): with slow disks, a short pause leaves running members without a leader for a minute.
 - [slow-leader-keeps-lead](slow-leader-keeps-lead.md): a leader too slow for a lease kept a sound majority from serving.
@@ -355,7 +356,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [router-close-hangs](router-close-hangs.md): a Router's lookups hung for good once it was closed.
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.
-- [slow-disk-and-loss](slow-disk-and-loss.md): two members of three serve nothing for 40 s. **It is open.**
+- [slow-disk-and-loss](slow-disk-and-loss.md): two members of three served nothing for 40 s, in a storm that killed a voter during a demotion.
 - [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
 - [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
 - [relay-handshakes](relay-handshakes.md): gateways ask a relay for revocations every 22 s, for ever.

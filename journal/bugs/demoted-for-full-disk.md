@@ -24,6 +24,7 @@ simulator's first test now also requires its reservations to be committed.
 that fills just as the demotion is proposed, or after it, still stops a group that has only two voters. So does
 the removal of a member that is down, in the 3 s between another's disk filling and the ceiling running out. A third
 reader showed that in the simulator. Until then, a full disk looks like a slow one.
+[reboot-beside-full-disk](reboot-beside-full-disk.md) has since ended the first stop, and [removal-as-disk-fills](removal-as-disk-fills.md) the second.
 
 **Tests.** `TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused` and
 `TestAMemberThatReturnsIsNotDemotedInFavourOfAFullDisk` in `internal/lab/checks/safety`.

@@ -11,3 +11,5 @@ The second phase had 15 s, and needed every survivor's answer within one round. 
 The second phase has 30 s, and goes on without a survivor that falls silent, if the plan holds without it. [congested-members](../congested-members.md) has the rest.
 
 **Tests.** `TestWhenARecoveryIsDue` and `TestAnUnattendedRecoveryGoesOnWithoutASurvivorThatFallsSilent`. No test makes a real recovery fail halfway.
+`TestNoRecoveryBeginsWhileAllMembersCanRegroup` runs the timer on simulated members, which return after 9 to 45 s over a lossy network with a cut link. A cut link did still cause a needless recovery,
+until [regroup-beside-cut-link](regroup-beside-cut-link.md) was fixed. Members that all hear each other, and yet find no leader in 40 s, still try one.

@@ -1,6 +1,6 @@
 # reboot-beside-full-disk: a reboot beside a member with a full disk stops the group until an operator acts
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -8,8 +8,18 @@
 
 **How it showed.** 82 s later it was not admitted, and timestamps had stopped. `recover` refused: "the group is alive". The verdict of `status` was "timestamps wait for the storage nodes", which were all well. If the full member is dead instead, the group serves. 2 of 2 runs; control passed.
 
-**Cause.** `shouldDemote` in internal/consensus/leadership/demotion.go demotes only silent voters. So the admission (`nextEntry`) needs the full disk for its commit. The leader keeps its lease on heartbeats, so neither `regroup` nor `RecoverUnattended` begins. Read; the control agrees.
+**Cause.** Only silent voters were demoted, so the admission needed the full disk for its commit. The leader kept its lease on heartbeats, so neither a regrouping nor a recovery began.
 
-**A fix, not yet tried.** A voter that cannot write must cost no more than a dead one. Demote it while both others can write. A leader that cannot commit should not count as alive in `checkDead`, nor blame the keepers. Letting the rebooted member vote under its old ID is unsafe. See also recovery-needs-full-disk.
+**Fix.** Each member tells how long its write has been stuck (`internal/consensus/leadership/faileddisk.go`).
 
-**Test.** `TestRebootBesideFullDisk`, which is marked as expected to fail.
+- A voter of three is demoted after 10 s of that, like a silent one, or after 3 s if another is being stopped.
+- If the reboot comes sooner, or the group has five members, the leader gives way once it cannot commit although most members can write. They then recover by themselves.
+- A regrouping that needs a write from such a member says so, and no longer passes for progress, which would put the recovery off.
+
+The second rule also ends the stop that [demoted-for-full-disk](demoted-for-full-disk.md) had left: a disk that fills while only two have votes.
+
+**A failed try.** At first the members still never recovered. `checkDead` counted the full member among those that could elect a leader.
+
+**Cost.** A member that was demoted for its disk no longer counts in quorum checks. If one of the other two then dies, timestamps stop at once, where they used to go on below the last ceiling.
+
+**Test.** `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne`, in groupsim, plays each of 24 histories with the member dead, and then with its disk hung.

@@ -1,6 +1,6 @@
 # regroup-beside-cut-link: after a power cut, one cut link keeps three running members from electing a leader
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -8,8 +8,11 @@
 
 **How it showed.** They never regrouped. Timestamps returned after 39 s, through a needless recovery that left m1 without a vote. Without storage nodes, there was none in 101 s. `status` said "start m2", which ran. With m2-m3 cut instead, they regroup at once. 2 of 2 runs; control passed.
 
-**Cause.** `propose` in internal/consensus/leadership/regroup.go lets only the first participant by name propose. That member needs every other's log directly (`evidenceSuffices`). m3 has all three logs, but never gets a turn. Read; the control agrees.
+**Cause.** Only the first participant by name proposes a regrouping, and it needs every other's log. Members' messages had only the direct path.
 
-**A fix, not yet tried.** Any participant that hears all the others must get a turn, after a delay by its place. `followProposal` already settles rival proposals. Regrouping without the unheard voter is unsafe, since only its disk may be current.
+**Fix.** A third member that hears both ends passes their messages on, by one hop ([detours-between-members](../detours-between-members.md)). The rules of regrouping are unchanged.
+In the script, timestamps were then back after 1 s. Founding a cluster beside a cut link now works too.
 
-**Test.** `TestRegroupBesideCutLink`, which is marked as expected to fail.
+**Cost.** The detour begins after 1 s of silence. It needs this release at both ends and in the middle.
+
+**Tests.** `TestOneCutLinkKeepsNoMemberFromItsVote` and `TestAGroupIsFoundedBesideACutLink`, in groupsim.

@@ -1,6 +1,6 @@
 # slow-disks-never-elect: with slow disks, a short pause leaves running members without a leader for a minute
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -8,8 +8,18 @@
 
 **How it showed.** The slow disks alone stopped nothing. After the pause, no timestamp came for 60 s. 2 of 2 runs, and one with three members; control passed. Killing the leader instead cost 52 s, once. With syncs of 0.9, 1.2 and 1.5 s, the outage was 9, 11 and 16 s. `status` said that 0 members can vote.
 
-**Cause.** `awaitElection` (internal/consensus/leadership/election.go) allows each write at most `slowWrite`, 400 ms. Its backoff starts at 8 ms and ends at 1 s (`maxDoublings`). So members stand again within 3.4 s, while a candidate's and a voter's writes take 5 s. Only read.
+**Cause.** There were four.
 
-**A fix, not yet tried.** Allow for the measured write time, and let the backoff grow until an election fits. Sending votes before they are synced is unsafe. One hung disk must not slow a healthy majority's election. `hungWrite` is another fixed limit.
+1. An election was allowed 400 ms for each write, so members stood again, and voided the votes, before those were stored.
+2. Answers to pre-votes wait for the disk too. The best candidate asked so often meanwhile that the others used up their patience with it, and stood as well. In the simulator, three of four stood in one term.
+3. A roll had 2 s to be settled, counted from before its commit. A commit of 5 s made it old too, so another took its place before any keeper was sent it. A leader was elected, and timestamps stopped at the horizon for good.
+4. After a pause, a leader served only once its ceiling was ahead of the present. A ceiling is proposed 3 s ahead, so on such disks that seldom happened. No election is needed for this one.
 
-**Test.** `TestSlowDisksNeverElect`, which is marked as expected to fail.
+**Fix.** Members tell how long their writes take, if that is over 400 ms. An election is given three writes of the quickest majority, and a member stands back for two. One hung disk therefore holds nobody up,
+and nor does one write that hung, since the lesser of the last two counts. A roll's 2 s begin once it is committed. After a pause, the ceiling need only cover the moment of waking.
+
+**Failed tries.** With only the first cause mended, five simulated members took 11 writes to elect a leader, and then served nothing. With the first three, the script still waited 46 s.
+
+**Cost.** An election still takes four to six writes, and a start after a power cut about 13. So does a pause from which the members wake over 0.3 s apart, if they then take a floor. A leader whose own write takes over 3 s still loses its lease, so a group in which every disk is that slow does not serve.
+
+**Test.** `TestSlowDisksElectWithinAFewWritesAndWithoutARecovery` and `TestALeaderOnSlowDisksServesAgainAfterAPause`, in groupsim. Only timers changed, which the Spin models leave out.

@@ -1,6 +1,6 @@
 # unstarted-member-blocks-recovery: a member that was added and never started keeps the group from recovering by itself
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -8,8 +8,12 @@
 
 **How it showed.** No timestamp for 90 s, and no log said why the group did not recover. `status` still said that a majority "recovers by itself within 45 s". Without the `member add`, it does. 2 of 2 runs; control passed.
 
-**Cause.** `placeAmongSurvivors` in internal/api/adminserver/unattended.go and `checkLosesNothing` in internal/recovery/unattended.go count every listed member. Two of four are no majority. Read; the control agrees.
+**Cause.** The timer and `checkLosesNothing` each asked for a majority of all listed members. Two of four are none.
 
-**A fix, not yet tried.** A learner that has never had a voter ID, in the best log or in the newest roll, must not count. Leaving out all learners is unsafe: after a recovery, the only voter could then be the one damaged disk. `endsReserve` in recovery/switchedoff.go counts the same way.
+**Fix.** Both ask `Members.CanRecoverWith`. Half of four or six members suffice, if they have most of the votes. In the script, timestamps were then back after 39 s.
 
-**Test.** `TestUnstartedMemberBlocksRecovery`, which is marked as expected to fail.
+**Not taken.** The first idea was not to count a member that has never started. That is unsafe with two of them. Both may have been given votes since the last roll, so that two disks may be old, and those may be the two survivors'.
+
+**Cost.** For that reason, two voters of three still wait for an operator if two members were added and not started. So does an only voter beside one.
+
+**Tests.** `TestAMemberThatNeverStartedCostsNoRecoveryItsMajority` and `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes`, in groupsim.

@@ -33,10 +33,10 @@ func (n *Node) canDemote() bool {
 }
 
 // shouldDemote says whether the group is better off without a voter that neither of the other two
-// hears. Both must be able to write. Otherwise the demotion would wait in the log until the silent
-// member returned and committed it, and nothing could be committed after that.
+// hears, or whose disk hangs. Both must be able to write. Otherwise the demotion would wait in the
+// log until the silent member returned and committed it, and nothing could be committed after that.
 func (n *Node) shouldDemote(silent *peer) bool {
-	if !n.longSilent(silent) || !n.canDemote() {
+	if !n.longAbsent(silent) || !n.canDemote() {
 		return false
 	}
 	return slices.ContainsFunc(n.successors(), func(p *peer) bool {
@@ -45,11 +45,11 @@ func (n *Node) shouldDemote(silent *peer) bool {
 	})
 }
 
-// longSilent says whether a peer has been silent for long enough to be demoted. Unlike silence, it
-// counts this process's own pauses too, or a busy machine would put the demotion off for as long as
-// it is busy. After such a pause the peer still gets upWithin to be heard.
-func (n *Node) longSilent(p *peer) bool {
-	return !n.up(p) && n.Now > n.demotionDue(p)
+// longAbsent says whether a peer has been silent, or unable to write, for long enough to be
+// demoted. Unlike silence, it counts this process's own pauses too, or a busy machine would put the
+// demotion off for as long as it is busy. After such a pause a peer still has upWithin to be heard.
+func (n *Node) longAbsent(p *peer) bool {
+	return (!n.up(p) || p.diskHangs()) && n.Now > n.demotionDue(p)
 }
 
 func (n *Node) demotionDue(p *peer) time.Duration {
@@ -57,7 +57,7 @@ func (n *Node) demotionDue(p *peer) time.Duration {
 		m, _ := n.state.Members.Find(other.ID())
 		return n.up(other) && other.last.Leaving && m.Voter != 0 && !m.Learner
 	})
-	silentSince := max(p.heardAt, p.metAt)
+	silentSince := max(p.heardAt, p.metAt) - p.last.StuckFor
 	switch {
 	case p.last.Leaving && !lastChance:
 		return silentSince + demoteStoppedAfter
@@ -94,9 +94,11 @@ func (n *Node) lingers() bool {
 		return false
 	}
 	others := n.otherVoters()
-	stays := func(p *peer) bool { return n.up(p) && n.admitted(p) && !p.last.Leaving }
+	stays := func(p *peer) bool {
+		return n.up(p) && n.admitted(p) && !p.last.Leaving && !p.diskHangs()
+	}
 	return slices.ContainsFunc(others, stays) && slices.ContainsFunc(others, func(p *peer) bool {
-		if n.up(p) {
+		if n.up(p) && !p.diskHangs() {
 			return stays(p) && p.confirmed < n.retiredAt
 		}
 		return n.demotionDue(p) <= n.retiredAt+demoteHastilyAfter

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -93,10 +94,13 @@ type election struct {
 	// doublings counts the terms that have passed without a leader, of which term is the latest.
 	doublings int
 	term      uint64
+	// awaitedAt is when this member last began or joined an election, or zero (awaitsSlowDisks).
+	awaitedAt time.Duration
 	// yielded is set once a better member has asked for our pre-vote. We then ignore the pre-votes
 	// that we get ourselves, so that the two do not split the vote.
-	yielded bool
-	yields  int
+	yielded   bool
+	yields    int
+	yieldedAt time.Duration
 	// early is a request for our pre-vote that Raft ignored, because we still trusted the leader.
 	// If we come to suspect the leader a moment later, it is answered after all.
 	early   *pb.Message
@@ -122,9 +126,7 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 			e.early = m
 			e.earlyAt = n.Now
 		} else if e.yields < maxYields && (n.outranks(p, m) || n.cameFirst(p, m)) {
-			e.yielded = true
-			e.yields++
-			e.campaignAt = max(e.campaignAt, n.Now+n.turn())
+			n.yield()
 		} else if e.inLine && n.compareLog(m) < 0 && n.fitness() < LatelySlow {
 			// The member whose turn it is cannot win our vote, so there is no use in waiting for
 			// it.
@@ -150,6 +152,19 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 		return
 	}
 	n.stepRaft(m)
+}
+
+// yield stands back for a pre-candidate. Slow disks may hold up first the answers to it, and then
+// its request for votes. It asks many times meanwhile, which counts as once.
+func (n *Node) yield() {
+	e := &n.election
+	e.yielded = true
+	forDisks := 2 * n.majoritysWrite()
+	if n.Now-e.yieldedAt >= forDisks {
+		e.yields++
+		e.yieldedAt = n.Now
+	}
+	e.campaignAt = max(e.campaignAt, n.Now+n.turn()+forDisks)
 }
 
 // hearLeader ends any suspicion, and remembers how long the leader was silent.
@@ -206,6 +221,9 @@ func (n *Node) watchLeader() {
 	if !e.suspecting && (ignoresPolls || n.Now-e.heardLeader > timeout || alone) {
 		n.suspect()
 	}
+	if e.suspecting && n.Now >= e.campaignAt && n.awaitsSlowDisks() {
+		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
+	}
 	// A member that is waiting for its disk does not stand. Either the write is a vote for another
 	// member, or the disk is too slow for a leader.
 	if e.suspecting && n.Now >= e.campaignAt && n.writes.last() == nil && !n.retiring {
@@ -254,11 +272,35 @@ func (n *Node) awaitElection() {
 		e.yields = 0
 	}
 	e.inLine = false
-	// Only the allowance for the voters' disks doubles with each failed term, since we cannot
-	// measure those. The allowances for the network and for our own disk are measured.
+	e.awaitedAt = n.Now
+	// Only the allowance for the voters' disks doubles with each failed term, since they tell only
+	// of slow writes. The allowances for the network and for our own disk are measured.
 	wait := turnLength<<e.doublings + 3*n.turn() + 3*min(n.writes.lastTook, slowWrite)
 	e.suspecting = true
 	e.campaignAt = n.Now + wait + n.jitter(wait/2)
+}
+
+// awaitsSlowDisks says that the last election may still be on its way through the voters' disks.
+// A new campaign would void its votes, and take just as long.
+func (n *Node) awaitsSlowDisks() bool {
+	since := n.election.awaitedAt
+	return since != 0 && n.Now-since < writesToElect*n.majoritysWrite()
+}
+
+// majoritysWrite is how long the quickest majority of the voters takes for a write, if that is
+// slow, and otherwise zero. So one hung disk holds no healthy majority up.
+func (n *Node) majoritysWrite() time.Duration {
+	writes := []time.Duration{ifSlow(n.writes.usuallyTakes)}
+	for _, p := range n.otherVoters() {
+		if n.up(p) && n.admitted(p) && !p.diskHasFailed() {
+			writes = append(writes, p.last.WritesTake)
+		}
+	}
+	if len(writes) < n.majority() {
+		return 0
+	}
+	slices.Sort(writes)
+	return min(writes[n.majority()-1], failedWrite)
 }
 
 // turn is long enough for a member's pre-vote to reach us, and for its vote to follow. The last
@@ -298,9 +340,13 @@ func (n *Node) outranks(p *peer, preVote *pb.Message) bool {
 }
 
 // cameFirst says that a pre-candidate which is fit to lead has asked before this member has stood.
-// It is about to get our pre-vote, so standing as well could only split the term.
+// It is about to get our pre-vote, so standing as well could only split the term. If no
+// majority has quick disks, any will do, since a split then costs many seconds.
 func (n *Node) cameFirst(p *peer, preVote *pb.Message) bool {
 	canWin := preVote.GetTerm() > n.hardState.Term && n.compareLog(preVote) >= 0
+	if n.majoritysWrite() > 0 && n.leading == nil {
+		return canWin && n.raft.BasicStatus().RaftState != raft.StatePreCandidate
+	}
 	return n.election.inLine && canWin && p.last.Fitness < LatelySlow
 }
 

@@ -93,6 +93,7 @@ func (n *Node) enterFloorTerm(millis int64) {
 	n.knows.floorMillis = millis
 	n.election.needsDoubtedSince = 0
 	n.election.campaignAt = n.Now
+	n.election.awaitedAt = 0
 }
 
 // termFloor is the least term for a regrouping on this log. It believes the participants' wall

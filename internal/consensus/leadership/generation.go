@@ -59,10 +59,21 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 		generation <= surveyed {
 		return ErrOvertaken
 	}
+	if err := n.checkDiskForRecovery(); err != nil {
+		return err
+	}
 	n.leaveGeneration(cluster, generation)
 	n.rejoin.recovering = true
 	n.rejoin.pausedBefore = n.paused
 	n.rejoin.wanted = survivors
+	return nil
+}
+
+func (n *Node) checkDiskForRecovery() error {
+	if n.writes.stuckFor(n.Now) > hungWrite {
+		return fmt.Errorf("%s cannot write to its disk, which hangs or is full: "+
+			"ask another member, with --addr", n.self.Name)
+	}
 	return nil
 }
 
@@ -82,6 +93,9 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	r := n.rejoin
 	if r == nil || !r.recovering || r.adopting || s.Generation != n.state.Generation {
 		return ErrOvertaken
+	}
+	if err := n.checkDiskForRecovery(); err != nil {
+		return err
 	}
 	self, _ := s.Members.Find(n.id)
 	if self.Addr != n.self.Addr {

@@ -37,7 +37,7 @@ type Member struct {
 	// Voter is the Raft ID of the process that has been admitted under this name, or zero if none
 	// has.
 	Voter ID `json:"voter,omitempty"`
-	// Demoted marks a learner that lost its vote only because it was silent.
+	// Demoted marks a learner that lost its vote only because it was silent, or could not write.
 	Demoted bool `json:"demoted,omitempty"`
 	// Returning marks a voter that is a learner only for a moment, between the two changes of
 	// membership that replace its voter ID.
@@ -143,6 +143,18 @@ func (ms Members) Intended() Members {
 		}
 	}
 	return intended
+}
+
+// CanRecoverWith says whether the members that pass a test are enough to recover without an
+// operator. They must outnumber those that may be damaged, so every listed member counts, in case
+// it has been given a vote that they know nothing of. Half of four or six are enough for that, and
+// suffice if they have most of the votes: a member that never started then costs no majority.
+func (ms Members) CanRecoverWith(survives func(Member) bool) bool {
+	survivors := slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return !survives(m) })
+	if len(ms) >= 4 && 2*len(survivors) == len(ms) {
+		return len(survivors.Intended()) >= majorityOf(len(ms.Intended()))
+	}
+	return len(survivors) >= majorityOf(len(ms))
 }
 
 func majorityOf(voters int) int { return voters/2 + 1 }

@@ -371,8 +371,8 @@ func logVotes(before, after leadership.Members) {
 		case !listed || was.Learner == is.Learner || is.Returning || was.Returning:
 			// A member whose voter ID is replaced lacks its vote for only one round trip.
 		case is.Demoted:
-			slog.Warn("a silent member has lost its vote, and gets it back once it has caught up",
-				"member", is.Name, "voters", voters)
+			slog.Warn("a silent member has lost its vote, or one that cannot write. "+
+				"It gets it back once it has caught up", "member", is.Name, "voters", voters)
 		case is.Learner:
 			slog.Warn("a member has no vote until it has caught up",
 				"member", is.Name, "voters", voters)

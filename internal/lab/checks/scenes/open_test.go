@@ -241,34 +241,9 @@ func TestReadyWithoutSplitOffReplicas(t *testing.T) {
 	play(t, "ready-without-split-off-replicas")
 }
 
-func TestRebootBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "reboot-beside-cut-link", "FAULT: ")
-	play(t, "reboot-beside-cut-link")
-}
-
-func TestRebootBesideFullDisk(t *testing.T) {
-	knownbug.Expect(t, "reboot-beside-full-disk", "FAULT: ")
-	play(t, "reboot-beside-full-disk")
-}
-
 func TestRebuildBesideCutLink(t *testing.T) {
 	knownbug.Expect(t, "rebuild-beside-cut-link", "FAULT: ")
 	play(t, "rebuild-beside-cut-link")
-}
-
-func TestRecoveryNeedsFullDisk(t *testing.T) {
-	knownbug.Expect(t, "recovery-needs-full-disk", "FAULT: ")
-	play(t, "recovery-needs-full-disk")
-}
-
-func TestRegroupBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "regroup-beside-cut-link", "FAULT: ")
-	play(t, "regroup-beside-cut-link")
-}
-
-func TestRemovedMemberRunsBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "removed-member-runs-beside-cut-link", "FAULT: ")
-	play(t, "removed-member-runs-beside-cut-link")
 }
 
 func TestRenewalByWrongAuthority(t *testing.T) {
@@ -311,19 +286,9 @@ func TestSlowAlertPagesHealthyZones(t *testing.T) {
 	play(t, "slow-alert-pages-healthy-zones")
 }
 
-func TestSlowDisksNeverElect(t *testing.T) {
-	knownbug.Expect(t, "slow-disks-never-elect", "FAULT: ")
-	play(t, "slow-disks-never-elect")
-}
-
 func TestStockStartBesideCutLeader(t *testing.T) {
 	knownbug.Expect(t, "stock-start-beside-cut-leader", "FAULT: ")
 	play(t, "stock-start-beside-cut-leader")
-}
-
-func TestUnstartedMemberBlocksRecovery(t *testing.T) {
-	knownbug.Expect(t, "unstarted-member-blocks-recovery", "FAULT: ")
-	play(t, "unstarted-member-blocks-recovery")
 }
 
 func TestZoneWithEmptyNodeIsRepaired(t *testing.T) {

@@ -108,7 +108,8 @@ func TestOneCutLinkKeepsNoMemberFromItsVote(t *testing.T) {
 			for victim := range 3 {
 				seed++
 				for name, befall := range besideACutLink {
-					t.Run(fmt.Sprintf("%d of %d %s %v", victim, size, name, link), func(t *testing.T) {
+					name := fmt.Sprintf("%d of %d %s %v", victim, size, name, link)
+					t.Run(name, func(t *testing.T) {
 						s := scene{New(seed, size), t}
 						s.mustServe(time.Second)
 						link.cut(s.World)

@@ -45,6 +45,8 @@ type Member struct {
 	hung      bool
 	marker    uint64
 	hasMarker bool
+	// hasSteadyDisk makes every write take DiskTime, which is otherwise their mean.
+	hasSteadyDisk bool
 	// damaged is set from when the disk loses state until the member has been admitted again.
 	damaged bool
 	// dismissed says that this process has run while it was no member, so a leader's refusal may be
@@ -143,7 +145,7 @@ func (m *Member) act() {
 	}
 	if ready.Write != nil {
 		m.writing = ready.Write
-		m.after(m.DiskTime/2+w.upTo(m.DiskTime), m.finishWrite)
+		m.after(m.writeTime(), m.finishWrite)
 	}
 	for _, message := range ready.Messages {
 		m.lastHeader = message.Header
@@ -195,6 +197,13 @@ func (m *Member) followLease() {
 	if m.leaseMoved != nil {
 		m.after(0, m.leaseMoved)
 	}
+}
+
+func (m *Member) writeTime() time.Duration {
+	if m.hasSteadyDisk {
+		return m.DiskTime
+	}
+	return m.DiskTime/2 + m.world.upTo(m.DiskTime)
 }
 
 func (m *Member) finishWrite() {

@@ -1,0 +1,256 @@
+package groupsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/recovery"
+)
+
+// recoverUnattended stands in for RecoverUnattended in package adminserver, on every member. It
+// counts the recoveries that get as far as ending a generation.
+func (w *World) recoverUnattended() (begun *int) {
+	begun = new(int)
+	for _, m := range w.Members {
+		var timer *recovery.Timer
+		var life int
+		var isTrying bool
+		run := recoveryRun{asked: m, unattended: true}
+		run.onPromise = func(recovery.Survey, recovery.Plan) { *begun++ }
+		run.onEnd = func(err error) {
+			isTrying = false
+			if err != nil {
+				timer.NoteRefusal()
+			}
+		}
+		decide := func(survey recovery.Survey) {
+			plan, err := survey.Recovery()
+			if err != nil || !timer.IsDue() || timer.PutsOff(plan, 0) {
+				run.end(err)
+			} else {
+				run.promise(survey)
+			}
+		}
+		var observe func()
+		observe = func() {
+			w.after(250*time.Millisecond, observe)
+			if m.life != life {
+				life = m.life
+				timer = recovery.NewTimer(m.monotonic())
+				isTrying = false
+			}
+			if m.node == nil {
+				return
+			}
+			timer.Observe(m.monotonic(), m.Status())
+			if timer.IsDue() && !isTrying {
+				isTrying = true
+				w.survey(m, recovery.Survey{Orders: recovery.Orders{Unattended: true}}, decide)
+			}
+		}
+		observe()
+	}
+	return begun
+}
+
+// timeToCommit is how long the group takes to raise its ceiling past the present, and then serve.
+func (s scene) timeToCommit() time.Duration {
+	s.t.Helper()
+	began := s.now
+	s.Quiet = true
+	hasCommitted := s.RunUntil(2*time.Minute, func() bool {
+		leader := s.Leader()
+		return leader != nil && leader.node.State().ClockMillis > epochMillis+began.Milliseconds()
+	})
+	s.Quiet = false
+	if !hasCommitted || !s.Serves(time.Minute) {
+		s.t.Fatal("the group does not come back")
+	}
+	if v := s.Violations(); v != nil {
+		s.t.Fatal(v)
+	}
+	return s.now - began
+}
+
+func sceneWithRoll(t *testing.T, seed uint64, size int) scene {
+	s := scene{New(*first+seed, size), t}
+	s.mustServe(time.Second)
+	s.keepRoll(3)
+	s.three()
+	s.Quiet = true
+	return s
+}
+
+// Each of these has one member fail, and something befall the others, which are sound.
+var besideAFailedMember = map[string]func(s scene, fail func(), failed *Member, sound []*Member){
+	"reboots long after": func(s scene, fail func(), _ *Member, sound []*Member) {
+		fail()
+		s.Run(15 * time.Second)
+		s.powerCut(sound[:len(sound)/2]...)
+	},
+	"reboots at once": func(s scene, fail func(), _ *Member, sound []*Member) {
+		fail()
+		s.powerCut(sound[len(sound)/2:]...)
+	},
+	"a clean reboot": func(s scene, fail func(), _ *Member, sound []*Member) {
+		fail()
+		s.Run(6 * time.Second)
+		s.stop(sound[1])
+		s.powerCut(sound[1])
+	},
+	"a power cut": func(s scene, fail func(), _ *Member, sound []*Member) {
+		s.powerCut(s.Members...)
+		fail()
+		for _, m := range sound[len(sound)/2+1:] {
+			m.Kill()
+		}
+	},
+	"an admission, and then reboots": func(s scene, fail func(), failed *Member, sound []*Member) {
+		s.powerCut(failed)
+		fail()
+		s.Run(time.Second)
+		s.powerCut(sound...)
+	},
+	"a return after a demotion": func(s scene, fail func(), _ *Member, sound []*Member) {
+		sound[1].Kill()
+		s.Run(12 * time.Second)
+		fail()
+		sound[1].Start()
+		s.Run(100 * time.Millisecond)
+	},
+}
+
+func TestAMemberThatCannotWriteCostsNoMoreThanADeadOne(t *testing.T) {
+	// A member may find that its disk hangs only when it has tried for 3 s to store a promise.
+	const toNotice = 5 * time.Second
+	for name, befall := range besideAFailedMember {
+		for seed, c := range []struct{ size, failed int }{{3, 0}, {3, 1}, {5, 0}, {5, 3}} {
+			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
+				outage := func(fail func(*Member)) time.Duration {
+					s := sceneWithRoll(t, uint64(seed), c.size)
+					s.recoverUnattended()
+					failed := s.Members[c.failed]
+					befall(s, func() { fail(failed) }, failed, s.allBut(failed))
+					return s.timeToCommit()
+				}
+				dead := outage((*Member).Kill)
+				hung := outage(func(m *Member) { m.HangDisk(true) })
+				t.Logf("a dead member costs %v, and a hung disk %v", dead, hung)
+				if hung > dead+toNotice {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+func TestAMemberThatNeverStartedCostsNoRecoveryItsMajority(t *testing.T) {
+	s := sceneWithRoll(t, 0, 3)
+	a, b, c := s.three()
+	s.AddMember(a).barred = true
+	s.Run(6 * time.Second)
+	s.recoverUnattended()
+	c.Kill()
+	s.powerCut(a, b)
+	if took := s.timeToCommit(); took > 45*time.Second {
+		t.Fatalf("the recovery took %v", took)
+	}
+}
+
+// Both may have been given votes since, and then both of the survivors' disks could be old.
+func TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes(t *testing.T) {
+	s := sceneWithRoll(t, 0, 3)
+	a, b, c := s.three()
+	s.addTwoThatDoNotStart()
+	c.Kill()
+	s.powerCut(a, b)
+	s.Run(2 * time.Second)
+	if s.outcomeOf(recoveryRun{asked: a, unattended: true}) == nil {
+		t.Fatal("they have recovered")
+	}
+}
+
+var besideSlowDisks = map[string]func(s scene){
+	"all pause": func(s scene) {
+		for _, m := range s.Members {
+			m.Freeze(3*time.Second, false)
+		}
+		s.Run(3 * time.Second)
+	},
+	"the leader dies": func(s scene) { s.Members[0].Kill() },
+	"the leader dies, and one disk is quick": func(s scene) {
+		s.Members[2].DiskTime = time.Millisecond
+		s.Members[0].Kill()
+	},
+	"the power is cut": func(s scene) { s.powerCut(s.Members...) },
+}
+
+// writesAfter allows for a write that is under way, and one step of which the answer is late. After
+// a power cut the members must also regroup, and settle a roll.
+func writesAfter(fault string) time.Duration {
+	if fault == "the power is cut" {
+		return 18
+	}
+	return 9
+}
+
+func TestSlowDisksElectWithinAFewWritesAndWithoutARecovery(t *testing.T) {
+	for name, befall := range besideSlowDisks {
+		for seed, millis := range []time.Duration{900, 900, 1900, 1900, 2500, 2500} {
+			size := 3 + seed%2*2
+			t.Run(fmt.Sprint(name, " ", size, " ", int(millis)), func(t *testing.T) {
+				s := sceneWithRoll(t, uint64(seed), size)
+				recoveries := s.recoverUnattended()
+				write := millis * time.Millisecond
+				for _, m := range s.Members {
+					m.DiskTime = write
+					m.hasSteadyDisk = millis == 2500
+				}
+				s.Run(8*time.Second + s.upTo(write))
+				befall(s)
+				took := s.timeToCommit()
+				t.Logf("it took %v, and %d recoveries", took, *recoveries)
+				if took > writesAfter(name)*write || *recoveries > 0 {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+func TestNoRecoveryBeginsWhileAllMembersCanRegroup(t *testing.T) {
+	for seed, away := range []time.Duration{9, 10, 13, 30, 45} {
+		s := sceneWithRoll(t, uint64(seed), 3)
+		a, b, c := s.three()
+		recoveries := s.recoverUnattended()
+		b.Reboot()
+		c.Reboot()
+		s.Run(away * time.Second)
+		s.Latency = 40 * time.Millisecond
+		s.Loss = 0.1
+		s.Cut(a, b)
+		b.Start()
+		s.Run(time.Second)
+		c.Start()
+		if took := s.timeToCommit(); *recoveries > 0 || a.Status().DiskState == leadership.Stale {
+			t.Errorf("after %d s away, it took %v, and %d recoveries", away, took, *recoveries)
+		}
+	}
+}
+
+// A ceiling is 3 s ahead when it is proposed, and is behind the clock by the time it is committed.
+func TestALeaderOnSlowDisksServesAgainAfterAPause(t *testing.T) {
+	play(t, 3, func(s scene) {
+		s.Quiet = true
+		for _, m := range s.Members {
+			m.DiskTime = 2900 * time.Millisecond
+			m.hasSteadyDisk = true
+		}
+		s.Run(8*time.Second + s.upTo(3*time.Second))
+		besideSlowDisks["all pause"](s)
+		s.Quiet = false
+		s.mustServe(7 * time.Second)
+	})
+}
