@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -100,10 +101,13 @@ func (r *runner) run(ctx context.Context, j job) {
 		fmt.Fprintf(r.out, "\t%s\n", reasonForSkip(j, output))
 	}
 	if o.verdict == failed {
-		fmt.Fprintf(r.out, "%s\nIt ended with: %v. To repeat it:\n\t%s\n\n",
-			output, err, j.command())
+		fmt.Fprintf(r.out, "%s\nIt said:\n%sIt ended with: %v. To repeat it:\n\t%s\n\n",
+			output, strings.Join(ownLine.FindAllString(output, 20), ""), err, j.command())
 	}
 }
+
+// ownLine matches what a test has logged itself, which is hard to find among the logs of its nodes.
+var ownLine = regexp.MustCompile(`(?m)^ +\w+_test\.go:\d+: .*\n`)
 
 func (r *runner) execute(ctx context.Context, j job) (output string, took timing, err error) {
 	// A pipe would stay open for as long as any process that the test left behind.
