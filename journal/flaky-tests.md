@@ -131,6 +131,10 @@ has never attested, and most storms had moved replicas everywhere before the dea
 A removal leaves a rollback record, and if the node's collector ran just then, the range's horizon rose above the prewrites that were still to come. The node was right.
 With a pause of 15 s before the last one, it failed three times of three. It now makes all five locks first, and passes with such pauses.
 
+**`TestAConversionAndADropGoOnAfterEveryCrash`** failed once in CI, whose log lacked the message. Each run of the command died one call later than the last, and polls of a
+dead run's lock counted as calls. So a few locks in a row could raise the count until one run did the whole conversion, and reported no earlier keys. That is inferred: 130 plain runs passed,
+but with locks of 13 s it failed just so. Waits for locks no longer count, so every run of the test has the same deaths. The suite now repeats a failed test's own messages after the nodes' logs.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -204,8 +204,9 @@ func (c *Cluster) checkUnchanged(ctx context.Context, r *record, tell Progress) 
 		return err
 	}
 	return refuse("the raw keys have changed since they were copied (%d keys then, %d now), so "+
-		"the copies are out of date: stop whatever writes raw keys, delete the copies or choose "+
-		"another prefix, and run `meridian raw convert --start-over`", r.Read.Keys, now.Keys)
+		"the copies are out of date: stop whatever changes raw keys, and run `meridian raw "+
+		"convert --start-over` with another prefix; keep the old copies, which are all that is "+
+		"left of any deleted raw keys", r.Read.Keys, now.Keys)
 }
 
 // advance moves a conversion on to a stage, if it is still the one whose raw keys were checked.

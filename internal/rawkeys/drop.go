@@ -82,6 +82,14 @@ func (c *Cluster) Discard(ctx context.Context, tell Progress) (Report, error) {
 	if err := c.checkWritesHaveEnded(ctx); err != nil {
 		return Report{}, err
 	}
+	r, err := c.readRecord(ctx)
+	if r != nil && r.Stage == checked {
+		// If this run is interrupted, the next must not take its deletions for raw writes.
+		err = c.advance(ctx, r, dropping)
+	}
+	if err != nil {
+		return Report{}, err
+	}
 	return c.dropAll(ctx, tell, func(page []pair, _ *Report) (keys [][]byte, _ error) {
 		for _, p := range page {
 			keys = append(keys, p.Key)

@@ -110,15 +110,23 @@ func dyingAfter(calls int64, die context.CancelFunc) grpc.UnaryClientInterceptor
 		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 		call grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
-		number := made.Add(1)
-		if number <= calls {
-			if err := call(ctx, method, request, reply, conn, options...); number < calls {
+		if made.Load() < calls {
+			err := call(ctx, method, request, reply, conn, options...)
+			if isWaitForLock(reply) || made.Add(1) < calls {
 				return err
 			}
 		}
 		die()
 		return status.Error(codes.Unavailable, "the process has died")
 	}
+}
+
+// isWaitForLock picks the calls that dyingAfter does not count. Their number depends on the
+// machine's speed, so the deaths would skip some steps of the command, or all.
+func isWaitForLock(reply any) bool {
+	prewritten, _ := reply.(*kvrpcpb.PrewriteResponse)
+	_, isStatus := reply.(*kvrpcpb.CheckTxnStatusResponse)
+	return isStatus || len(prewritten.GetErrors()) > 0
 }
 
 // untilDone runs a command that dies one call later each time, and returns the count of deaths.
@@ -251,6 +259,24 @@ func TestADropKeepsTheRawKeysWhoseCopiesAreGone(t *testing.T) {
 	if dropped.Uncopied != int64(lost) {
 		t.Errorf("%d copies were gone, and the drop reports %+v", lost, dropped)
 	}
+}
+
+func TestADropFinishesAnInterruptedDiscard(t *testing.T) {
+	s := start(t, 1, 3, 20_000)
+	_, err := s.open().Convert(s.ctx, withPrefix, quietly)
+	labtest.Must(t, err)
+	ctx, interrupt := context.WithCancel(s.ctx)
+	defer interrupt()
+	if _, err := s.open().Discard(ctx, func(_ string, keys int64) {
+		if keys == int64(len(s.keys)) {
+			interrupt() // Only the last page is left.
+		}
+	}); err == nil {
+		t.Fatal("the discard was not interrupted")
+	}
+	_, err = s.open().Drop(s.ctx, quietly)
+	labtest.Must(t, err)
+	s.expectCopies(0)
 }
 
 func TestKeysThatAreTooLargeAreNeitherSkippedSilentlyNorDropped(t *testing.T) {
