@@ -27,8 +27,8 @@ import (
 // errForgotten says that a primary key has no record of a transaction, and may have collected it.
 var errForgotten = fmt.Errorf("%w: it began below the GC safe point", ErrUndetermined)
 
-// ActionRolledBackAcrossRebuild is how a storage node tells this client that a transaction counts
-// as rolled back, but that `meridian range recover` may have lost its commit.
+// ActionRolledBackAcrossRebuild is how a storage node tells this client that `meridian range
+// recover` may have changed a verdict: it may have lost a commit, or revived an overruled one.
 const ActionRolledBackAcrossRebuild kvrpcpb.Action = 7001
 
 // askPrimary also returns what the question has done to the transaction.

@@ -116,6 +116,7 @@ func (n *node) replay(r *replica, current *rangedesc.Descriptor, entry *raftpb.E
 		Start:      current.Region.StartKey,
 		End:        current.Region.EndKey,
 		Watermarks: r.Watermarks,
+		IsReplay:   true,
 	}
 	if _, err := mvcc.Apply(n.disk.Batch, &data, p.Write); err != nil {
 		return err

@@ -150,6 +150,13 @@ func (c *Cluster) MarkRebuilt(position []byte, at uint64) {
 	c.ranges[c.indexOf(position)].Rebuilt = at
 }
 
+// MarkReplaying has the range that holds a position apply its commands as a rebuild does.
+func (c *Cluster) MarkReplaying(position []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ranges[c.indexOf(position)].IsReplay = true
+}
+
 func (c *Cluster) splitAt(position []byte) {
 	i := c.indexOf(position)
 	if left := c.ranges[i]; !bytes.Equal(left.Start, position) {

@@ -2,11 +2,12 @@ package kvapi
 
 // `meridian range recover` can lose the commit of a primary key, while other ranges keep their half
 // of the transaction. The rebuilt range then counts the transaction as rolled back, so that its
-// remaining locks can go. But an application that heard this verdict would pay again.
+// remaining locks can go. But an application that heard this verdict would pay again. The rebuild
+// can also revive a commit that a later leader had overruled, after the rest was rolled back.
 //
-// So for a transaction that began before the rebuild, the verdict is marked with an action of its
-// own. Both clients remove a lock on a marked verdict, and neither caches it or passes it on as
-// "rolled back". client-go's GetTxnStatus would return it without an error, so it is refused.
+// So for a transaction that began before the rebuild, such a verdict has an action of its
+// own. Both clients resolve a lock by a marked verdict, and neither caches a marked rollback. Our
+// client does not pass the verdict on. client-go's GetTxnStatus would, so it is refused.
 
 import (
 	"context"
@@ -19,7 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// checkTxnStatus proposes a question, and doubts a rollback that may hide a lost commit.
+// checkTxnStatus proposes a question, and doubts a verdict that a rebuild may have changed.
 func (s *server) checkTxnStatus(
 	ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest,
 ) (mvcc.Result, error) {
@@ -35,7 +36,8 @@ func (s *server) checkTxnStatus(
 		result, err = propose(ctx, s.ranges, req.Context, &decisive)
 	}
 	status := statusIn(result)
-	if status == nil || status.Error != nil || status.LockTtl != 0 || status.CommitVersion != 0 {
+	isSurelyCommitted := status.GetCommitVersion() != 0 && !result.Replayed
+	if status == nil || status.Error != nil || status.LockTtl != 0 || isSurelyCommitted {
 		return result, err
 	}
 	status.Action = txn.ActionRolledBackAcrossRebuild

@@ -159,3 +159,23 @@ func TestEachGuardOfALostCommitIsMissedWhenRemoved(t *testing.T) {
 		})
 	}
 }
+
+// The survivor's log may hold a commit that its range had overruled.
+func TestNoCallerIsToldThatARevivedCommitHolds(t *testing.T) {
+	s := newLockScene(t)
+	db := must(txn.Open(t.Context(), s.cluster.Addrs))
+	defer db.Close()
+	payment := must(db.Begin(t.Context()))
+	payment.Put([]byte("a"), []byte("paid"))
+	s.cluster.MarkReplaying(keycodec.Encode(payment.Primary()))
+	ok(payment.Commit(t.Context()))
+	s.cluster.MarkRebuilt(keycodec.Encode(payment.Primary()), s.now())
+	if status, err := db.StatusOf(t.Context(), payment.ID()); !errors.Is(err, txn.ErrUndetermined) {
+		t.Errorf("StatusOf has a verdict: %v, %v", status.State, err)
+	}
+	resolver := s.txns.GetLockResolver()
+	stock, err := resolver.GetTxnStatus(uint64(payment.StartTS()), 0, payment.Primary())
+	if !strings.Contains(fmt.Sprint(err), "the outcome is unknown") {
+		t.Errorf("GetTxnStatus has a verdict: %v, %v", stock, err)
+	}
+}

@@ -35,6 +35,8 @@ type Range struct {
 	// Start and End bound its positions. An empty End is the end of all keys.
 	Start, End []byte
 	Watermarks
+	// IsReplay is set by a rebuild, for an entry that the range may never have committed.
+	IsReplay bool
 }
 
 // Watermarks are stored and copied with a range. Both halves of a split inherit them, and a merge

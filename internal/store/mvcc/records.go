@@ -79,6 +79,16 @@ func (a *access) commitLock(position []byte, l *lock, commitTS uint64) {
 	a.changedBytes -= len(record) - plainBytes
 	a.remove(pebbleKey(position, kindLock))
 	a.Newest = max(a.Newest, commitTS)
+	if a.IsReplay && bytes.Equal(l.Key, l.PrimaryLock) {
+		a.set(timedKey(position, kindRollback, l.LockVersion), nil)
+	}
+}
+
+// mayBeReplayed says that a commit may be one that a rebuild has made, after a later leader had
+// rolled the transaction back. A rollback record beside the version marks that, until it is
+// collected.
+func (a *access) mayBeReplayed(position []byte, startTS uint64) bool {
+	return startTS < a.Rebuilt && (startTS < a.Horizon || a.rolledBack(position, startTS))
 }
 
 // ofSecondary is the value of a rollback record that has replaced a secondary lock. Such a record
