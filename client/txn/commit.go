@@ -130,7 +130,7 @@ func (c *commit) decide(
 
 // timeToLive counts from the start timestamp, in milliseconds.
 func (c *commit) timeToLive() uint64 {
-	return uint64((time.Since(c.txn.began) + lockLife).Milliseconds())
+	return uint64((time.Since(c.txn.stamped) + lockLife).Milliseconds())
 }
 
 // keepAlive renews the primary lock until ctx ends.
@@ -180,7 +180,7 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 			case !isAmong(lock.Key, keys):
 				return errForeignKey(to, lock.Key)
 			case lock.LockVersion > c.startTS:
-				return fmt.Errorf("%w, which has locked %.64q", ErrConflict, lock.Key)
+				return conflictAt(lock.Key)
 			default:
 				locks = append(locks, lock)
 			}

@@ -219,7 +219,7 @@ func errorOf(objection *kvrpcpb.KeyError) error {
 	case objection == nil:
 		return nil
 	case objection.Conflict != nil:
-		return fmt.Errorf("%w, at the key %.64q", ErrConflict, objection.Conflict.Key)
+		return conflictAt(objection.Conflict.Key)
 	case objection.Retryable != "":
 		return fmt.Errorf("%w: %s", ErrConflict, objection.Retryable)
 	case strings.Contains(objection.Abort, "is below the GC safe point"):
@@ -229,3 +229,12 @@ func errorOf(objection *kvrpcpb.KeyError) error {
 	}
 	return fmt.Errorf("a storage node has refused: %v", objection)
 }
+
+// conflictAt is an ErrConflict at a known key.
+type conflictAt string
+
+func (key conflictAt) Error() string {
+	return fmt.Sprintf("%v, at the key %.64q", ErrConflict, string(key))
+}
+
+func (conflictAt) Unwrap() error { return ErrConflict }

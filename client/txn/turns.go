@@ -5,6 +5,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type contender struct {
 	// seniority is the start timestamp of the first try that lost, or 0.
 	seniority uint64
 	losses    int
+	// lostAt has the keys at which its tries have lost.
+	lostAt []conflictAt
 	// places has the keys for which it may have a place, by their node's address.
 	places map[string][]turn.Key
 	// hasTurn says that it was first in all its queues after its last loss.
@@ -63,6 +66,11 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 		c.seniority = uint64(t.StartTS())
 	}
 	c.losses++
+	var key conflictAt
+	if errors.As(t.result, &key) && len(t.writes) > turn.MaxKeys &&
+		!slices.Contains(c.lostAt, key) {
+		c.lostAt = append(c.lostAt, key)
+	}
 	c.hasTurn = false
 	if c.losses < lossesBeforeQueueing {
 		return
@@ -80,7 +88,7 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	for ctx.Err() == nil {
-		places, err := db.placesFor(ctx, t.sortedKeys())
+		places, err := db.placesFor(ctx, c.keysToQueueFor(t))
 		if err != nil {
 			return
 		}
@@ -97,6 +105,19 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 		}
 		sleep(ctx, turn.MaxWait/2-time.Since(asked)) // Only a faulty node says so this early.
 	}
+}
+
+// keysToQueueFor returns as many of a try's keys as may have places, beginning with the busy ones.
+func (c *contender) keysToQueueFor(t *Txn) [][]byte {
+	var busy, others [][]byte
+	for _, key := range t.sortedKeys() {
+		if slices.Contains(c.lostAt, conflictAt(key)) {
+			busy = append(busy, key)
+		} else {
+			others = append(others, key)
+		}
+	}
+	return append(busy, others...)[:min(len(t.writes), turn.MaxKeys)]
 }
 
 // keepTurnDuring runs a try. It renews a turn that should last longer than a node keeps a place.
@@ -132,7 +153,7 @@ func (c *contender) leave(db *DB) {
 // placesFor groups keys by the addresses of the nodes that are thought to lead them.
 func (db *DB) placesFor(ctx context.Context, keys [][]byte) (map[string][]turn.Key, error) {
 	places := map[string][]turn.Key{}
-	for _, key := range keys[:min(len(keys), turn.MaxKeys)] {
+	for _, key := range keys {
 		route, err := db.rangeOf(key)(ctx)
 		if err != nil {
 			return nil, err

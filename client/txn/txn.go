@@ -17,9 +17,9 @@ import (
 type Txn struct {
 	snapshot Snapshot
 	hold     *client.Hold
-	// began is just before the start timestamp was taken.
-	began time.Time
-	// worked is the time from then until Commit was called.
+	// began is when the start timestamp was asked for, and stamped when it arrived.
+	began, stamped time.Time
+	// worked is the time from began until Commit was called.
 	worked time.Duration
 	// writes is by key.
 	writes map[string]*kvrpcpb.Mutation
@@ -43,6 +43,7 @@ func (db *DB) Begin(ctx context.Context) (*Txn, error) {
 		snapshot: Snapshot{db, startTS},
 		hold:     db.oracle.Hold(startTS),
 		began:    began,
+		stamped:  time.Now(),
 		writes:   map[string]*kvrpcpb.Mutation{},
 	}, nil
 }

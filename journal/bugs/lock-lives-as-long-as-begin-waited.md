@@ -1,6 +1,6 @@
 # lock-lives-as-long-as-begin-waited: a dead gateway's lock lasts as long as its `Begin` had waited
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** client/txn/txn.go, `Begin`, and commit.go, `timeToLive`; proved by the value in the prewrite. `began` is read before the wait for the start timestamp. The time to live counts from that timestamp, so the wait is added to it. The most is about a minute.
 
-**A fix, not yet tried.** Measure a transaction's age from when its timestamp arrived. Do not cap the time to live at a constant, since a long transaction needs its true age. `keepAlive` uses the same function.
+**Fix.** A transaction's age counts from the arrival of its start timestamp.
 
-**Test.** `TestLockLivesAsLongAsBeginWaited`, which is marked as expected to fail.
+**Cost.** If the timestamp's answer itself is delayed by over 3 s, the transaction's locks look expired at once. A rival may then roll it back, which is a conflict, and safe.
+
+**Test.** `TestALocksLifeDoesNotIncludeTheWaitOfBegin`.

@@ -39,6 +39,17 @@ func TestASlowTransactionGetsItsTurn(t *testing.T) {
 	t.Run("own loop", func(t *testing.T) { raceForCounters(t, ownLoop) })
 }
 
+func TestALargeTransactionGetsItsTurnAtItsLastKeys(t *testing.T) {
+	raceForCounters(t, func(db *txn.DB, ctx context.Context, change func(*txn.Txn) error) error {
+		return db.Update(ctx, func(tx *txn.Txn) error {
+			for i := range turn.MaxKeys {
+				tx.Put([]byte(strconv.Itoa(i)), []byte("idle"))
+			}
+			return change(tx)
+		})
+	})
+}
+
 func raceForCounters(t *testing.T, run func(*txn.DB, context.Context, func(*txn.Txn) error) error) {
 	const maxTries = 30 // It takes three or four, unless a stall lets a place expire.
 	cluster := standin.Start(t)
