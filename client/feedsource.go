@@ -40,6 +40,8 @@ type feedSource struct {
 	mustProve, isLeader bool
 	// isShielded marks a member that a large fleet must leave alone.
 	isShielded bool
+	// heardAt is when its session last brought a roster.
+	heardAt time.Time
 }
 
 // feedSources lists the sessions that are up now.
@@ -50,8 +52,9 @@ func (c *Client) feedSources() (sources []feedSource) {
 		s := sessionOf(f)
 		if s != nil && s.Calls != nil && s.Features&fastlane.FeatureFeed != 0 {
 			isLeader := f.Addr == c.sharing.leader
-			sources = append(sources,
-				feedSource{f.Addr, s.Calls, s.MustProve, isLeader, c.gateway.Shields(f)})
+			sources = append(sources, feedSource{
+				f.Addr, s.Calls, s.MustProve, isLeader, c.gateway.Shields(f), s.RosterAt,
+			})
 		}
 	}
 	return sources
@@ -66,6 +69,9 @@ type feedSources struct {
 	shunned map[string]shunning
 	// memberDueAt is when a shielded member may be asked, unless a relay serves before then.
 	memberDueAt time.Time
+	// missedAt is when the last answer that never came was due. The same cut may have taken other
+	// servers, whose sessions look sound for much longer.
+	missedAt time.Time
 }
 
 type shunning struct {
@@ -73,8 +79,8 @@ type shunning struct {
 	length time.Duration
 }
 
-// choose prefers a server that has not failed lately, then one that does not lead, and then the one
-// in use. Chance decides the rest, which spreads a fleet.
+// choose prefers a server that has not failed lately, then one that was heard since missedAt, then
+// one that does not lead, and then the one in use. Chance decides the rest, which spreads a fleet.
 func (s *feedSources) choose() (feedSource, error) {
 	offered := s.offered()
 	now := time.Now()
@@ -94,6 +100,8 @@ func (s *feedSources) choose() (feedSource, error) {
 	}
 	rank := func(source feedSource) int {
 		switch {
+		case source.heardAt.Before(s.missedAt):
+			return 3
 		case source.isLeader:
 			return 2
 		case source.addr != s.current:
@@ -113,6 +121,9 @@ func (s *feedSources) choose() (feedSource, error) {
 // leader. A relay might say so for ever.
 func (s *feedSources) leave(source feedSource, why error) {
 	s.current = ""
+	if errors.Is(why, context.DeadlineExceeded) {
+		s.missedAt = time.Now().Add(-feedTimeout)
+	}
 	if source.mustProve || !errors.Is(why, routefeed.ErrBusy) {
 		s.shun(source)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -114,6 +115,31 @@ func TestTheFeedComesFromTheLeaderOnlyWhileAllOthersFail(t *testing.T) {
 		time.Sleep(minShunTime)
 		if choose().isLeader {
 			t.Fatal("the feed stays with the leader")
+		}
+	})
+}
+
+func TestTheFeedPassesOverServersThatHaveBeenSilentSinceItFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		followersHeardAt := time.Now()
+		sources := &feedSources{offered: func() []feedSource {
+			return []feedSource{
+				{addr: "a", isLeader: true, heardAt: time.Now()},
+				{addr: "b", heardAt: followersHeardAt}, {addr: "c", heardAt: followersHeardAt},
+			}
+		}}
+		first, _ := sources.choose()
+		time.Sleep(feedQuiet + feedTimeout)
+		sources.leave(first, context.DeadlineExceeded)
+		for range 10 {
+			if source, _ := sources.choose(); !source.isLeader {
+				t.Fatalf("the feed asks %s, which is cut off", source.addr)
+			}
+			time.Sleep(feedQuiet)
+		}
+		followersHeardAt = time.Now()
+		if source, _ := sources.choose(); source.isLeader {
+			t.Error("the feed stays with the leader")
 		}
 	})
 }

@@ -24,8 +24,10 @@ import (
 const (
 	// defaultRouteMemory has room for 2 million entries, or for the pages of 25 million routes.
 	defaultRouteMemory = 1 << 30
-	// entryBytes is the memory of an entry with three replicas and short keys.
-	entryBytes = 512
+	// entryBytes is the memory of an entry and its route, and replicaBytes that of a replica,
+	// without their bounds and addresses.
+	entryBytes   = 256
+	replicaBytes = 48
 	// Each new table has up to sweptEntries looked at, which holds the lock for under 0.2 ms.
 	sweptEntries = 128
 	// The oldest of evictionSamples random entries is evicted.
@@ -53,13 +55,26 @@ type cacheEntry struct {
 	poll uint64
 }
 
+func (e *cacheEntry) memoryBytes() int {
+	size := entryBytes + cap(e.Start) + cap(e.End)
+	// A route with a noted leader keeps its original, and shares its bounds.
+	for route := e.route; route != nil; route = route.original {
+		for _, replica := range route.Replicas {
+			size += replicaBytes + len(replica.Addr)
+		}
+	}
+	return size
+}
+
 // routeCache is safe for concurrent use.
 type routeCache struct {
 	maxBytes int
 
 	mu sync.RWMutex
-	// entries is ordered by Start. They never overlap.
-	entries *btree.BTreeG[*cacheEntry]
+	// entries is ordered by Start. They never overlap. Only set and delete change them, and keep
+	// count of their memory.
+	entries      *btree.BTreeG[*cacheEntry]
+	entriesBytes int
 	// table is nil until the feed has brought one, from that cluster. It is used only for the
 	// wanted keys.
 	table   *routefeed.Table
@@ -99,7 +114,7 @@ func (c *routeCache) find(key []byte) *Route {
 	route, outdates = c.choose(key, c.inWantedTable(key))
 	if outdates {
 		for _, old := range c.overlapping(route.span()) {
-			c.entries.Set(&cacheEntry{old.Span, nil, old.floor, old.poll})
+			c.set(&cacheEntry{old.Span, nil, old.floor, old.poll})
 		}
 	}
 	return route
@@ -208,7 +223,7 @@ func (c *routeCache) remember(route *Route) {
 // enter keeps the floors of the entries that it replaces, if there is a feed.
 func (c *routeCache) enter(entry *cacheEntry) {
 	for _, old := range c.overlapping(entry.Span) {
-		c.entries.Delete(old)
+		c.delete(old)
 		if c.poll == 0 {
 			continue
 		}
@@ -217,22 +232,35 @@ func (c *routeCache) enter(entry *cacheEntry) {
 		}
 		if bytes.Compare(old.Start, entry.Start) < 0 {
 			left := Span{Start: old.Start, End: entry.Start}
-			c.entries.Set(&cacheEntry{left, nil, old.floor, old.poll})
+			c.set(&cacheEntry{left, nil, old.floor, old.poll})
 		}
 		if len(entry.End) > 0 && old.EndsAfter(entry.End) {
 			right := Span{Start: entry.End, End: old.End}
-			c.entries.Set(&cacheEntry{right, nil, old.floor, old.poll})
+			c.set(&cacheEntry{right, nil, old.floor, old.poll})
 		}
 	}
 	if entry.route != nil || c.poll > 0 {
-		c.makeRoom()
-		c.entries.Set(entry)
+		c.makeRoom(entry.memoryBytes())
+		c.set(entry)
 	}
 }
 
-// makeRoom evicts entries until one more fits.
-func (c *routeCache) makeRoom() {
-	for c.entries.Len() > 0 && c.memoryBytes()+entryBytes > c.maxBytes {
+func (c *routeCache) set(entry *cacheEntry) {
+	c.entriesBytes += entry.memoryBytes()
+	if old, isReplaced := c.entries.Set(entry); isReplaced {
+		c.entriesBytes -= old.memoryBytes()
+	}
+}
+
+func (c *routeCache) delete(entry *cacheEntry) {
+	if old, isDeleted := c.entries.Delete(entry); isDeleted {
+		c.entriesBytes -= old.memoryBytes()
+	}
+}
+
+// makeRoom evicts entries until so many more bytes fit.
+func (c *routeCache) makeRoom(size int) {
+	for c.entries.Len() > 0 && c.memoryBytes()+size > c.maxBytes {
 		var oldest *cacheEntry
 		for range evictionSamples {
 			sample, _ := c.entries.GetAt(rand.IntN(c.entries.Len()))
@@ -245,7 +273,7 @@ func (c *routeCache) makeRoom() {
 }
 
 func (c *routeCache) evict(entry *cacheEntry) {
-	c.entries.Delete(entry)
+	c.delete(entry)
 	if paged := c.inTable(entry.Start); paged != nil && paged.epoch() == entry.floor &&
 		paged.span().Equal(entry.Span) {
 		return // The table has caught up with it, and never goes back.
@@ -258,9 +286,9 @@ func (c *routeCache) evict(entry *cacheEntry) {
 
 func (c *routeCache) memoryBytes() int {
 	if c.table == nil {
-		return c.entries.Len() * entryBytes
+		return c.entriesBytes
 	}
-	return c.entries.Len()*entryBytes + c.table.MemoryBytes()
+	return c.entriesBytes + c.table.MemoryBytes()
 }
 
 // forget leaves a floor in place of a route, unless another route has taken its place.
@@ -271,7 +299,7 @@ func (c *routeCache) forget(route *Route) {
 		c.enter(&cacheEntry{route.span(), nil, route.epoch(), c.poll})
 	} else if entry := c.entryAt(route.Start); entry != nil && route.isSameAnswerAs(entry.route) {
 		// The table has something newer for the first of its keys, but perhaps not for all.
-		c.entries.Set(&cacheEntry{entry.Span, nil, entry.floor, entry.poll})
+		c.set(&cacheEntry{entry.Span, nil, entry.floor, entry.poll})
 	}
 }
 
@@ -314,7 +342,7 @@ func (c *routeCache) takeTable(e routefeed.Edition, wanted routefeed.Selection, 
 		c.wholePoll = c.poll
 		c.sweep()
 	}
-	c.makeRoom()
+	c.makeRoom(0)
 }
 
 // needsEdition says that the table cannot be used until another poll has been answered.
@@ -340,9 +368,9 @@ func (c *routeCache) sweep() {
 		case entry.poll >= c.wholePoll:
 			// The table may still be behind it.
 		case entry.route == nil || entry.route.addsNothingTo(c.inTable(entry.Start)):
-			c.entries.Delete(entry)
+			c.delete(entry)
 		case entry.floor != entry.route.epoch():
-			c.entries.Set(&cacheEntry{entry.Span, entry.route, entry.route.epoch(), entry.poll})
+			c.set(&cacheEntry{entry.Span, entry.route, entry.route.epoch(), entry.poll})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -115,7 +116,8 @@ func TestTheFeedNeverTakesARouterBack(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		maxBytes := []int{math.MaxInt, 3000 + random.IntN(4000)}[seed%2]
 		spans := [][]Span{nil, nil, {{Start: []byte("b"), End: []byte("e")}}}[seed%3]
-		w := newCacheWorld(t, maxBytes, maxBytes-entryBytes, spans...)
+		const roomForAnEntry = 512
+		w := newCacheWorld(t, maxBytes, maxBytes-roomForAnEntry, spans...)
 		newest := map[byte]uint64{}
 		for range 300 {
 			key := []byte{cachedKeys[random.IntN(len(cachedKeys))]}
@@ -224,5 +226,28 @@ func TestARouteThatBeginsBeforeTheFedSpanCanBeForgotten(t *testing.T) {
 	w.cache.forget(w.cache.find(key))
 	if got := w.cache.find(key); got != nil {
 		t.Fatalf("the forgotten route is back as %+v", got)
+	}
+}
+
+func TestEntriesAreChargedForTheirBounds(t *testing.T) {
+	for _, keyBytes := range []int{8, 700, 7000} {
+		cache := newRouteCache(minRouteMemory)
+		cache.beginPoll() // So forgotten and replaced routes stay as floors.
+		key := func(i int) []byte { return fmt.Appendf(nil, "%0*d", keyBytes, i) }
+		for i := range 5000 {
+			route := &Route{Start: key(4 * i), End: key(4*i + 4), Replicas: make([]Replica, 3)}
+			cache.remember(route)
+			if i%2 == 0 {
+				cache.forget(route)
+				cache.remember(&Route{Start: key(4*i + 1), End: key(4*i + 2)})
+			}
+		}
+		held := 0
+		for _, entry := range cache.entries.Items() {
+			held += entryBytes + len(entry.Start) + len(entry.End)
+		}
+		if held > minRouteMemory || held < minRouteMemory/2 {
+			t.Errorf("with keys of %d bytes, the entries hold %d bytes", keyBytes, held)
+		}
 	}
 }

@@ -67,11 +67,16 @@ func (c *Client) NewRouter() *Router {
 // noteMembersRoster follows parseRoster. It takes the roster only if a member has sent it, and that
 // member knows a leader, for one that does not may have been removed long ago. The lock must be
 // held.
-func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
+func (c *Client) noteMembersRoster(addr string, from *fastlane.CallerSession) {
 	namesLeader := slices.ContainsFunc(c.links.listings, func(l gateway.Listing) bool {
 		return l.Leader
 	})
 	if from == nil || from.MustProve || from.IsRevoked || !namesLeader || c.hasLapsed(c.now()) {
+		return
+	}
+	// Without TLS, a relay proves nothing, and only its listing tells it from a member.
+	isRelay := func(l gateway.Listing) bool { return l.Addr == addr && !l.Member }
+	if slices.ContainsFunc(c.links.listings, isRelay) {
 		return
 	}
 	s := &c.sharing

@@ -98,7 +98,8 @@ func TestARouterTakesItsMembersOnlyFromAMemberThatKnowsALeader(t *testing.T) {
 	r := c.NewRouter()
 	hear := func(isRelay bool, listings ...gateway.Listing) {
 		c.links.listings = listings
-		c.noteMembersRoster(&fastlane.CallerSession{Session: &fastlane.Session{MustProve: isRelay}})
+		session := &fastlane.Session{MustProve: isRelay}
+		c.noteMembersRoster("seed:1", &fastlane.CallerSession{Session: session})
 	}
 	hear(false, gateway.Listing{Addr: "a:1", Member: true, Leader: true},
 		gateway.Listing{Addr: "relay:1"}, gateway.Listing{Addr: "relay:2/api/memory?"})
@@ -112,4 +113,31 @@ func TestARouterTakesItsMembersOnlyFromAMemberThatKnowsALeader(t *testing.T) {
 			t.Errorf("it knows the relays %v", relays)
 		}
 	}
+}
+
+func TestARelaysRostersDoNotHoldBackTheSearchForADetour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{life: t.Context(), seeds: []string{"a:1"}}
+		r := new(Router)
+		r.members.Store(&c.seeds)
+		c.sharing.routers = []*Router{r}
+		c.links.listings = []gateway.Listing{
+			{Addr: "a:1", Member: true, Leader: true}, {Addr: "relay:1"},
+		}
+		searchesAmidRostersOf := func(addr string) (searches bool) {
+			for range 2 * rosterPeriod / time.Second {
+				c.noteMembersRoster(addr, &fastlane.CallerSession{Session: new(fastlane.Session)})
+				time.Sleep(time.Second)
+				_, isDue := r.detours.search()
+				searches = searches || isDue
+			}
+			return searches
+		}
+		if searchesAmidRostersOf("a:1") {
+			t.Error("it searches while a member is in reach")
+		}
+		if !searchesAmidRostersOf("relay:1") {
+			t.Error("it does not search while only a relay is in reach")
+		}
+	})
 }

@@ -11,7 +11,8 @@
 //
 //  1. Holds. A gateway puts the start of its oldest transaction into the Check frames that it sends
 //     anyway (client/holds). Each frontend passes its gateways' minimum on to every member, in its
-//     own Check frames. Nothing is logged, and a hold lapses once it is no longer reported.
+//     own Check frames, and the followers pass it on to the leader. Nothing is logged, and a hold
+//     lapses once it is no longer reported.
 //  2. The safe point. The leader raises it in the log, to the lowest of a timestamp that is one
 //     lifetime old, the gateways' oldest hold, and the holds of services such as backups. A
 //     gateway's hold counts as no older than a limit. A new leader first listens for as long as a

@@ -147,6 +147,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [outdated-confirmation](outdated-confirmation.md): a node that had just been shut out could answer a waiting request.
 - [plan-outlasts-restore](plan-outlasts-restore.md): `range recover` went on after a restore, and emptied keys that its plan had kept.
 - [rebuild-beside-cut-link](rebuild-beside-cut-link.md): one cut link between the leader and any storage node stops `range recover`.
+- [rebuild-commits-rolled-back](rebuild-commits-rolled-back.md): after `range recover`, `StatusOf` called a rolled-back payment committed.
 - [rebuild-lost-lock](rebuild-lost-lock.md): half of a transfer commits after `range recover` has ended.
 - [rebuild-old-route](rebuild-old-route.md): `range recover` rebuilt from an abandoned replica, and deleted the current one.
 - [rebuild-revives-transaction](rebuild-revives-transaction.md): a transaction that was rolled back commits after `range recover`, without its other keys.
@@ -249,6 +250,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [gc-stops-silently-amid-handovers](gc-stops-silently-amid-handovers.md): frequent changes of leader stop garbage collection, and its alert cannot fire.
 - [gc-stuck](gc-stuck.md): the search for old versions cannot be stopped, and falls behind.
 - [given-up-turns-stop-hot-key](given-up-turns-stop-hot-key.md): callers that gave up after their second conflict stopped all commits on a key.
+- [large-transaction-gets-no-turn](large-transaction-gets-no-turn.md): a transaction of over 1,024 keys got no turn at a busy key.
 - [lock-search-panics-after-recover](lock-search-panics-after-recover.md): a storage node crashed after a recovery, if it was searching for old locks.
 - [lock-lives-as-long-as-begin-waited](lock-lives-as-long-as-begin-waited.md): a dead gateway's lock lasts as long as its `Begin` had waited.
 - [large-page-never-crosses-slow-link](large-page-never-crosses-slow-link.md): a scan of large values never succeeded over a slow link.
@@ -281,6 +283,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [delete-range-not-done](delete-range-not-done.md): `DeleteRange` of `txnkv` can return no error, and delete nothing.
 - [delete-range-refused-per-range](delete-range-refused-per-range.md): a repeated DeleteRange is refused once for each range whose leader has moved.
 - [delete-range-stops-old-learner](delete-range-stops-old-learner.md): during an upgrade, a `DeleteRange` beside a move stopped a node of 0.1.0.
+- [drop-advises-deleting-only-copies](drop-advises-deleting-only-copies.md): after an interrupted `raw drop --unconverted`, the commands said to delete the only copies.
 - [drop-without-copies](drop-without-copies.md): `meridian raw drop` deletes raw keys whose copies are gone.
 - [late-delete-range](late-delete-range.md): a late copy of a transactional DeleteRange destroyed later commits.
 - [late-first-try](late-first-try.md): a raw write of unknown outcome arrived after its caller had repeated it.

@@ -1,6 +1,6 @@
 # feed-stays-off: the route feed keeps asking two dead servers in turn, while the leader is in reach
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -15,8 +15,11 @@ Cut from one follower, they took 10 s. 2 of 2 runs; control passed.
 But the next server takes 10 s to fail, and by then the first is forgiven.
 `choose` then prefers it to the leader. Read, and it matches the errors in `FeedStats`.
 
-**A fix, not yet tried.** Try every server that has not failed before any that has.
-Leave a source at once when the Client finds it silent.
-Always preferring the leader would put a whole fleet's feed on it.
+**Fix.** When an answer fails to come, the feed passes over every server whose session has brought no roster since that answer was due. So after one wait it
+goes to the leader, and it returns to a follower as soon as one is heard.
 
-**Test.** `TestFeedStaysOff`, which is marked as expected to fail.
+**Not taken.** Trying every server that has not failed before any that has. The second follower would still cost its 10 s, and both again once they were forgiven.
+
+**Cost.** After a follower freezes, some gateways take the feed from the leader for one or two polls, until the other follower's next roster. A shielded fleet does not.
+
+**Test.** `TestTheFeedPassesOverServersThatHaveBeenSilentSinceItFailed`.

@@ -1,6 +1,6 @@
 # hold-lost-behind-relay: a running transaction loses its snapshot when its relay cannot reach the leader
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** internal/tso/frontend/holds.go, `toPassOn`; read. A member passes on only the holds of its own gateways. The followers still hear the relay's hold, but keep it in `relayed`. The leader never learns of it.
 
-**A fix, not yet tried.** A hold must reach the leader by every path that can serve its gateway. The leader could ask the followers before it moves the safe point. Passing `relayed` on without a hop count is unsafe: members would keep each other's holds alive for ever. By reading, a gateway at a follower that is cut from the leader has the same trouble.
+**Fix.** A member passes a relay's holds on to all members, and a follower passes another member's on to the leader alone. That needs no count of hops on the wire,
+so it works beside older releases, and no hold can go round.
 
-**Test.** `TestHoldLostBehindRelay`, which is marked as expected to fail.
+**Cost.** A hold that has ended can last up to 4 s longer.
+
+**Test.** `TestAHoldReachesTheLeaderOverARelayAndTwoFollowers`, which also demands that the hold lapses.

@@ -1,6 +1,6 @@
 # route-memory-exceeded: routes with long bounds take several times the memory that `WithRouteMemory` allows
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -14,8 +14,8 @@ By the code it would keep 2,048 such routes, or about 32 times its limit.
 The lengths of `Start` and `End` are not counted. Read, and it matches the figures.
 The feed leaves out bounds over 1 KiB, so just these routes always become entries.
 
-**A fix, not yet tried.** Charge each entry for its bounds and its replicas, and evict until the new one fits.
-A larger constant would waste most of the room for short keys.
-Entries that are only floors keep their bounds too, and `enter` adds those without making room for each.
+**Fix.** Every change of the entries goes through `set` or `delete`, which charge an entry for its bounds, its replicas and their addresses. Floors are charged too.
 
-**Test.** `TestRouteMemoryExceeded`, which is marked as expected to fail.
+**Cost.** None measured. An entry with short keys counts for about as much as before.
+
+**Test.** `TestEntriesAreChargedForTheirBounds`.

@@ -1,6 +1,6 @@
 # router-shared-ignores-relays: a gateway that reaches only a relay gets timestamps, but never a route
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -16,8 +16,9 @@ So a relay's rosters keep renewing `detours.listedAt`.
 `detours.search` in `client/detour.go` then believes that the members are in reach, and never tries a relay.
 Read only.
 
-**A fix, not yet tried.** Only a roster that a member itself sent may hold the search back.
-Without TLS, the listings say whether the sender is a member.
-Dropping the wait altogether would bring back a fleet's tunnels while the leader is merely busy.
+**Fix.** A roster counts as a member's only if it does not list its sender as a relay.
 
-**Test.** `TestRouterSharedIgnoresRelays`, which is marked as expected to fail.
+**Cost.** Without TLS, a Router now learns the members from members only, as it does with TLS. A relay that was given as a seed under another name is not recognised, but
+the Router asks its seeds anyway.
+
+**Test.** `TestARelaysRostersDoNotHoldBackTheSearchForADetour`.

@@ -12,27 +12,33 @@ import (
 // longer. A gateway reports to its current frontend every 2 s.
 const passOnFor = 3 * time.Second
 
+// forwardFor is passOnFor for the reports of frontends, which come four times a second.
+const forwardFor = time.Second
+
 // holds has the oldest running transactions that Check frames have named. Package gc says what
 // becomes of them.
 type holds struct {
 	mu sync.Mutex
-	// Only direct, which gateways have reported here, is passed on. If members passed on what
-	// frontends report, they would keep each other's holds alive for ever.
-	direct, relayed gc.Reports
+	// These are by who has made the report. See toPassOn.
+	ofGateways, ofRelays, ofMembers gc.Reports
 }
 
 // note takes the serial of a Check frame.
-func (h *holds) note(from *session, serial uint64) {
+func (h *holds) note(from *session, isRelay bool, serial uint64) {
 	if serial == 0 {
 		return
 	}
 	oldest := timestamp.Timestamp(serial)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if from.frontend != "" {
-		h.relayed.Note(gc.Hold{Timestamp: oldest, Holder: "a gateway behind " + from.frontend})
-	} else if from.mayBeGateway {
-		h.direct.Note(gc.Hold{Timestamp: oldest, Holder: from.source})
+	behind := gc.Hold{Timestamp: oldest, Holder: "a gateway behind " + from.frontend}
+	switch {
+	case isRelay:
+		h.ofRelays.Note(behind)
+	case from.frontend != "":
+		h.ofMembers.Note(behind)
+	case from.mayBeGateway:
+		h.ofGateways.Note(gc.Hold{Timestamp: oldest, Holder: from.source})
 	}
 }
 
@@ -43,15 +49,27 @@ func (h *holds) age(turn int) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.direct.Tick()
-	h.relayed.Tick()
+	h.ofGateways.Tick()
+	h.ofRelays.Tick()
+	h.ofMembers.Tick()
 }
 
-// toPassOn is the serial of this frontend's own Check frames.
-func (h *holds) toPassOn() timestamp.Timestamp {
+// toPassOn is the serial of this frontend's own Check frames. A hold must reach the leader by every
+// way that timestamps can come, of which the longest is over a relay and two followers. It never
+// takes a step back on that way, or members would keep each other's holds alive for ever.
+func (h *holds) toPassOn(fromFollowerToLeader bool) timestamp.Timestamp {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.direct.Oldest(passOnFor).Timestamp
+	oldest := h.ofGateways.Oldest(passOnFor).Older(h.ofRelays.Oldest(forwardFor))
+	if fromFollowerToLeader {
+		oldest = oldest.Older(h.ofMembers.Oldest(forwardFor))
+	}
+	return oldest.Timestamp
+}
+
+// holdFor is for fastlane.Caller.Oldest.
+func (fe *Frontend) holdFor(member string) timestamp.Timestamp {
+	return fe.holds.toPassOn(member == fe.Leader() && member != fe.config.Addr)
 }
 
 // OldestHold returns the oldest running transaction that was reported here within some time.
@@ -59,5 +77,6 @@ func (fe *Frontend) OldestHold(within time.Duration) gc.Hold {
 	h := &fe.holds
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.direct.Oldest(within).Older(h.relayed.Oldest(within))
+	oldest := h.ofGateways.Oldest(within).Older(h.ofRelays.Oldest(within))
+	return oldest.Older(h.ofMembers.Oldest(within))
 }

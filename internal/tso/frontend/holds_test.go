@@ -5,14 +5,14 @@ import "testing"
 func TestMembersDoNotKeepEachOthersHoldsAlive(t *testing.T) {
 	a := new(Frontend)
 	b := new(Frontend)
-	a.holds.note(&session{mayBeGateway: true, source: "ann"}, 7)
-	a.holds.note(&session{source: "a storage node"}, 5)
+	a.holds.note(&session{mayBeGateway: true, source: "ann"}, false, 7)
+	a.holds.note(&session{source: "a storage node"}, false, 5)
 	const lapse = 40 * announceEvery
 	for turn := range 80 {
 		a.holds.age(turn)
 		b.holds.age(turn)
-		b.holds.note(&session{frontend: "a"}, uint64(a.holds.toPassOn()))
-		a.holds.note(&session{frontend: "b"}, uint64(b.holds.toPassOn()))
+		b.holds.note(&session{frontend: "a"}, false, uint64(a.holds.toPassOn(false)))
+		a.holds.note(&session{frontend: "b"}, false, uint64(b.holds.toPassOn(true)))
 		here := a.OldestHold(lapse)
 		there := b.OldestHold(lapse)
 		if turn < 40 && (here.Holder != "ann" || there.Timestamp != 7) {
@@ -20,6 +20,29 @@ func TestMembersDoNotKeepEachOthersHoldsAlive(t *testing.T) {
 		}
 		if turn > 60 && here.Older(there).Timestamp != 0 {
 			t.Fatalf("in turn %d, a dead gateway's hold has not lapsed", turn)
+		}
+	}
+}
+
+func TestAHoldReachesTheLeaderOverARelayAndTwoFollowers(t *testing.T) {
+	var relay, first, second, leader Frontend
+	relay.holds.note(&session{mayBeGateway: true}, false, 7)
+	tell := func(from, to *Frontend) {
+		serial := uint64(from.holds.toPassOn(to == &leader))
+		to.holds.note(&session{frontend: "any"}, from == &relay, serial)
+	}
+	for turn := range 100 {
+		for _, fe := range []*Frontend{&relay, &first, &second, &leader} {
+			fe.holds.age(turn)
+		}
+		tell(&relay, &first)
+		tell(&first, &second)
+		tell(&second, &leader)
+		tell(&leader, &second)
+		tell(&second, &first)
+		held := leader.OldestHold(40 * announceEvery).Timestamp
+		if (turn < 40 && held != 7) || (turn > 80 && held != 0) {
+			t.Fatalf("in turn %d, the leader holds %d", turn, held)
 		}
 	}
 }

@@ -344,11 +344,11 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			continue
 		}
 		if f.Kind == fastlane.Check {
-			fe.holds.note(s, f.Serial)
-			paidUntil += checkCost
-			fe.awaitCheck(s, conn, now)
 			frontends, _ := fastlane.ParseFrontends(nil, f.Body)
 			isAnnouncement := s.frontend != "" && len(frontends) == 1
+			fe.holds.note(s, isAnnouncement && frontends[0].Flags&fastlane.IsMember == 0, f.Serial)
+			paidUntil += checkCost
+			fe.awaitCheck(s, conn, now)
 			if isAnnouncement && fe.config.Machine.Hears(s.frontend) {
 				fe.noteAnnouncement(s, frontends[0], now)
 			}

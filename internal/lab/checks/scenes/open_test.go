@@ -81,11 +81,6 @@ func TestFastKeeperStallsTimestamps(t *testing.T) {
 	play(t, "fast-keeper-stalls-timestamps")
 }
 
-func TestFeedStaysOff(t *testing.T) {
-	knownbug.Expect(t, "feed-stays-off", "FAULT: ")
-	play(t, "feed-stays-off")
-}
-
 func TestFullDiskNodeSpins(t *testing.T) {
 	knownbug.Expect(t, "full-disk-node-spins", "FAULT: ")
 	play(t, "full-disk-node-spins")
@@ -131,11 +126,6 @@ func TestHealthyWithExtraVoter(t *testing.T) {
 	play(t, "healthy-with-extra-voter")
 }
 
-func TestHoldLostBehindRelay(t *testing.T) {
-	knownbug.Expect(t, "hold-lost-behind-relay", "FAULT: ")
-	play(t, "hold-lost-behind-relay")
-}
-
 func TestHungDiskNotRepaired(t *testing.T) {
 	knownbug.Expect(t, "hung-disk-not-repaired", "FAULT: ")
 	play(t, "hung-disk-not-repaired")
@@ -154,11 +144,6 @@ func TestLargePutsNeverLand(t *testing.T) {
 func TestLeaderHandedToUnappliedNode(t *testing.T) {
 	knownbug.Expect(t, "leader-handed-to-unapplied-node", "FAULT: ")
 	play(t, "leader-handed-to-unapplied-node")
-}
-
-func TestLockLivesAsLongAsBeginWaited(t *testing.T) {
-	knownbug.Expect(t, "lock-lives-as-long-as-begin-waited", "FAULT: ")
-	play(t, "lock-lives-as-long-as-begin-waited")
 }
 
 func TestLosableRackStopsCluster(t *testing.T) {
@@ -259,16 +244,6 @@ func TestRestoreBesideOffKeepersForgetsRemoval(t *testing.T) {
 func TestRevokedSignerHidesRevocation(t *testing.T) {
 	knownbug.Expect(t, "revoked-signer-hides-revocation", "FAULT: ")
 	play(t, "revoked-signer-hides-revocation")
-}
-
-func TestRouteMemoryExceeded(t *testing.T) {
-	knownbug.Expect(t, "route-memory-exceeded", "FAULT: ")
-	play(t, "route-memory-exceeded")
-}
-
-func TestRouterSharedIgnoresRelays(t *testing.T) {
-	knownbug.Expect(t, "router-shared-ignores-relays", "FAULT: ")
-	play(t, "router-shared-ignores-relays")
 }
 
 func TestSafeZoneHoldsMostKeepers(t *testing.T) {
