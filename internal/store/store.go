@@ -91,6 +91,8 @@ type server struct {
 	openToClients func()
 	// spy, if set, is given each node. It is for the simulator, where one goroutine runs at a time.
 	spy func(*node)
+	// exitOnFault ends the process when the disk fails. The simulator has its own.
+	exitOnFault engine.Exit
 }
 
 // Directories are the entries of Config.Dir that a node makes.
@@ -104,7 +106,7 @@ func Run(ctx context.Context, config Config) error { return newServer(config).ru
 
 func newServer(config Config) *server {
 	s := &server{Config: config, coordinator: coord.New(config.dialer(trust.Member),
-		config.Coordinators), ranges: new(ranges)}
+		config.Coordinators), ranges: new(ranges), exitOnFault: engine.ExitProcess}
 	s.keeper = rollkeeper.New(config.Identity, config.Machine, whoseDatabase)
 	return s
 }
@@ -186,7 +188,8 @@ func (s *server) acceptLink(conn net.Conn) {
 func (s *server) runNode(ctx context.Context) (err error) {
 	run := rand.Uint64() | 1
 	s.listener.Store(&pdext.ProbeReply{Run: run})
-	d, err := engine.OpenIf(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir), s.checkFormat)
+	dir := s.Machine.FS.PathJoin(s.Dir, currentDir)
+	d, err := engine.OpenIf(s.Machine.FS, dir, s.checkFormat, s.exitOnFault)
 	if err != nil {
 		return err
 	}
@@ -240,6 +243,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.openToClients()
 	tasks.Go(func() error { return n.loop(ctx) })
 	tasks.Go(func() error { return n.keepInTouch(ctx, s.ranges) })
+	tasks.Go(func() error { return d.WatchFiles(ctx) })
 	_ = tasks.Wait() // The first failure is the context's cause.
 	s.ranges.serve(nil)
 	n.mesh.Wait()

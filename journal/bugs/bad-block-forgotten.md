@@ -1,6 +1,6 @@
-# bad-block-forgotten: a node that has exited on a bad block restarts as sound, and is never repaired
+# bad-block-forgotten: a node that had exited on a bad block restarted as sound, and was never repaired
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** `pebbleLogger.Fatalf` (internal/store/engine/disk.go) exits and records nothing. `checkDirectory` (damage.go) reads no data blocks. So only the log tells of the damage. This was read.
 
-**A fix, not yet tried.** Remember the damage across the restart. Then have that replica replaced, or refuse to start, so that `status` warns and repair follows. Do not record a passing read error as damage. Never delete the directory, whose other ranges may be last copies.
+**Fix.** Before it exits, the node leaves an empty file beside the table. The next start reads every block of that table, and refuses to go on if it
+still cannot (engine/faults.go). So `status` warns, and repair follows. An error that has passed is forgotten, and nothing is deleted.
 
-**Test.** `TestBadBlockForgotten`, which is marked as expected to fail.
+**Cost.** One bad block takes the whole node out, and not one replica. If some range has no majority without it, the operator deletes the note, as the
+message says.
+
+**Tests.** `TestABadBlockIsRememberedUntilItsNoteIsDeleted`.

@@ -1,6 +1,6 @@
-# copy-hides-read-error: a copy's sender hides its disk's read errors, so drains and repairs stall
+# copy-hides-read-error: a copy's sender hid its disk's read errors, so drains and repairs stalled
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** Read. `endCopy` (internal/store/copy.go) treats an error from `cutChunks` like a broken connection. It logs at debug level, and retries. The same error in the node's loop stops the node. The planner's `fromFastSender` moves the lead only for repairs, after failures with two targets.
 
-**A fix, not yet tried.** Log a local read error, and stop the node or hand the range over. Skipping unreadable keys would lose data. `engine.RangeBytes` drops such errors too.
+**Fix.** Failed reads of tables are caught under Pebble, whoever made them: a copy, a client, a measurement or a compaction. The node exits, and
+[stays down while the table cannot be read](bad-block-forgotten.md). Mending only `endCopy` would have left the other readers.
 
-**Test.** `TestCopyHidesReadError`, which is marked as expected to fail.
+**Cost.** A passing read error restarts the node.
+
+**Tests.** `TestAReadErrorKeepsANodeDownOnlyWhileItLasts`.

@@ -1,6 +1,6 @@
-# deleted-tables-count-as-sound: a node whose tables were deleted goes on confirming writes
+# deleted-tables-count-as-sound: a node whose tables were deleted went on confirming writes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the storage node's fixes, by a model.
 
@@ -10,6 +10,11 @@
 
 **Cause.** A node [checks only that its log is still there](deleted-directory-counts-as-sound.md), and misses a table only when it opens it, or at its next start.
 
-**A fix, not yet tried.** Check the tables and the manifest regularly too, and stop if one is gone.
+**Fix.** A wrapper of the file system remembers the tables, manifests and markers that Pebble has made and not removed (engine/inventory.go). Every 2
+s the node compares them with its directory, and exits if one is gone. Asking Pebble for its tables was considered first, but that leaves out the
+manifest and the markers. A write that is confirmed within those 2 s is no worse off than one from just before the deletion.
 
-**Test.** `TestDeletedTablesCountAsSound`, which is marked as expected to fail.
+**Cost.** One listing of the directory every 2 s, outside the loop. A table that is overwritten in place is found only when it is read.
+
+**Tests.** `TestADeletedFileIsMissed`, `TestANodeStopsOnceItsFilesAreGone`, and the ailment `deleted` of `TestSimulatorWithAnAilingNode`, with its
+mutant.

@@ -1,6 +1,6 @@
-# full-disk-node-spins: a storage node with a full disk burns a core and floods its log
+# full-disk-node-spins: a storage node with a full disk burned a core and flooded its log
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** Pebble's write-ahead log has its space already, so commits go on. A flush fails, and Pebble repeats it at once, without end. `diskOptions` (internal/store/engine/disk.go) sets no handler for background errors, and `pebbleLogger.Errorf` only logs. The log shows the failed tables; the rest was read. By reading, the loop hangs once four memtables are full.
 
-**A fix, not yet tried.** After a failed flush or compaction, wait before the next and limit the log, or else stop the node. A node that cannot flush should not count as ready. Only silencing the log leaves the spinning. Any lasting write error takes the same path, also at a start (opening.go).
+**Fix.** A flush or a compaction that fails ends the process, as a failed commit always did (engine/faults.go). That holds during a start too. Passing
+the error to the loop was the first idea, but the loop may be waiting for that very flush.
 
-**Test.** `TestFullDiskNodeSpins`, which is marked as expected to fail.
+**Cost.** A node now also stops for a passing error in the background, until its supervisor starts it again. If most disks of a range are full, it
+serves no reads either.
+
+**Tests.** `TestAFlushThatFindsTheDiskFullEndsTheProcess`, and the ailment `full` of `TestSimulatorWithAnAilingNode`, with its mutant.

@@ -97,6 +97,7 @@ func checkDirectory(options *pebble.Options, dir string, accept func(*Disk) erro
 	if err := accept(d); err != nil {
 		return refusal{errors.Join(err, d.Close())}
 	}
+	d.checkSuspectTables(dir, names)
 	d.checkChain(slices.ContainsFunc(names, isTable))
 	d.GetNumbers(Key(keyWrites), &d.Writes)
 	d.checkUnlistedTables(dir, names)
@@ -126,12 +127,7 @@ func (d *Disk) checkChain(hasTables bool) {
 // that table's writes in other files. It can lack only a synced batch whose sync was under way when
 // the process died, if a power cut has then interrupted the next start. That is one batch at most.
 func (d *Disk) checkUnlistedTables(dir string, names []string) {
-	levels, err := d.DB.SSTables()
-	d.Fail(err)
-	listed := map[string]bool{}
-	for _, table := range slices.Concat(levels...) {
-		listed[table.BackingSSTNum.String()+".sst"] = true
-	}
+	listed := d.listedTables()
 	for _, name := range names {
 		if !isTable(name) || listed[name] {
 			continue
@@ -142,6 +138,17 @@ func (d *Disk) checkUnlistedTables(dir string, names []string) {
 			d.Fail(fmt.Errorf("%w, so it has lost track of the writes in %s", errDamaged, name))
 		}
 	}
+}
+
+// listedTables returns the names of the tables that are in use.
+func (d *Disk) listedTables() map[string]bool {
+	levels, err := d.DB.SSTables()
+	d.Fail(err)
+	listed := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		listed[table.BackingSSTNum.String()+".sst"] = true
+	}
+	return listed
 }
 
 // checkCounts finds a hole among batches of version 0.1.0, which have no links. The synced ones are
@@ -212,19 +219,27 @@ func isSyncedAfter(batch batchrepr.Reader, after uint64) bool {
 	}
 }
 
-// writesInTable returns the count of synced batches that a table holds, or 0 if it holds none.
-func (d *Disk) writesInTable(path string) (writes uint64, _ error) {
+func (d *Disk) openTable(path string) (*sstable.Reader, error) {
 	file, err := d.options.FS.Open(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return 0, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	table, err := sstable.NewReader(context.Background(), readable, d.options.MakeReaderOptions())
 	if err != nil {
-		return 0, errors.Join(err, readable.Close())
+		return nil, errors.Join(err, readable.Close())
+	}
+	return table, nil
+}
+
+// writesInTable returns the count of synced batches that a table holds, or 0 if it holds none.
+func (d *Disk) writesInTable(path string) (writes uint64, _ error) {
+	table, err := d.openTable(path)
+	if err != nil {
+		return 0, err
 	}
 	defer table.Close()
 	entries, err := table.NewIter(sstable.NoTransforms, nil, Key(keyWrites+1),

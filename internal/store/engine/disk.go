@@ -1,14 +1,13 @@
 // Package engine is a storage node's Pebble database. It has the keys and the batch of each turn
 // (disk.go), the check at each start that no write has been lost (damage.go), the staging of copies
-// (staging.go), and the accounts of space. It knows nothing of Raft's state or of other nodes.
+// (staging.go), the watch on the disk's faults (faults.go), and the accounts of space. It knows
+// nothing of Raft's state or of other nodes.
 package engine
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
 	"strings"
 	"sync/atomic"
 
@@ -18,7 +17,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerline/meridian/internal/logqueue"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -80,6 +78,7 @@ func Key(prefix byte, numbers ...uint64) []byte {
 type Volume struct {
 	DB      *pebble.DB
 	options *pebble.Options
+	files   *inventory
 	// Incoming is the directory for those copies.
 	Incoming string
 	// reservedBytes is the room that they may be about to take.
@@ -112,7 +111,7 @@ type Disk struct {
 func diskOptions(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FS:     anchoredFS{orderedFS{fs}},
-		Logger: pebbleLogger{},
+		Logger: pebbleLogger{ExitProcess},
 		// With FormatNewest, a release with a newer Pebble would convert the directory as soon as
 		// it started, and could not be rolled back.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -130,14 +129,17 @@ func diskOptions(fs vfs.FS) *pebble.Options {
 	return options
 }
 
-// Open opens the database in dir, or makes one if dir has no data.
-func Open(fs vfs.FS, dir string) (*Disk, error) { return OpenIf(fs, dir, acceptAny) }
+// Open opens the database in dir, or makes one if dir has no data. It is for tests: only whoever
+// meets a fault of the disk is told of it.
+func Open(fs vfs.FS, dir string) (*Disk, error) {
+	return OpenIf(fs, dir, acceptAny, func(error) {})
+}
 
 func acceptAny(*Disk) error { return nil }
 
 // OpenIf is Open, but first shows any existing database to accept, which may only read. If that
-// fails, its error is returned and no file has changed.
-func OpenIf(fs vfs.FS, dir string, accept func(*Disk) error) (*Disk, error) {
+// fails, its error is returned and no file has changed. Any later fault of the disk goes to exit.
+func OpenIf(fs vfs.FS, dir string, accept func(*Disk) error, exit Exit) (*Disk, error) {
 	options := diskOptions(fs)
 	limitsOf(fs, dir).apply(options)
 	err := checkDirectory(options, dir, accept)
@@ -148,8 +150,12 @@ func OpenIf(fs vfs.FS, dir string, accept func(*Disk) error) (*Disk, error) {
 	if errors.Is(err, errDamaged) {
 		return nil, err
 	}
+	files := newInventory(options.FS, dir)
+	options.FS = files
+	exitOnFaults(options, exit)
 	var db *pebble.DB
 	if err == nil {
+		forgetSuspects(fs, dir)
 		db, err = openDatabase(dir, options)
 	}
 	if err != nil {
@@ -157,7 +163,9 @@ func OpenIf(fs vfs.FS, dir string, accept func(*Disk) error) (*Disk, error) {
 			"or if it is damaged move it aside and start with an empty directory", dir, err)
 	}
 	d := &Disk{
-		Volume:    &Volume{DB: db, options: options, Incoming: fs.PathJoin(dir, incomingDir)},
+		Volume: &Volume{
+			DB: db, options: options, files: files, Incoming: fs.PathJoin(dir, incomingDir),
+		},
 		Batch:     db.NewIndexedBatch(),
 		reclaimer: newReclaimer(),
 	}
@@ -181,15 +189,19 @@ type orderedFS struct{ vfs.FS }
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
-		dir, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := syncDir(fs, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
 	return fs.FS.Create(name, category)
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Close discards the batch.
@@ -411,18 +423,3 @@ func RangeBytes(db *pebble.DB, start, end []byte) uint64 {
 }
 
 var errTooLargeToMeasure = errors.New("the range is too large to measure")
-
-type pebbleLogger struct{}
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (pebbleLogger) Errorf(format string, args ...any) {
-	slog.Error("pebble: " + fmt.Sprintf(format, args...))
-}
-
-// Fatalf follows a failed write, after which nobody can say what the disk holds.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
-	logqueue.Stderr.FlushBeforeExit()
-	os.Exit(1)
-}

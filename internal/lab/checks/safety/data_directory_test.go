@@ -58,14 +58,18 @@ func TestOtherUsersCannotReadAServersFiles(t *testing.T) {
 }
 
 func TestANodeStopsOnceItsFilesAreGone(t *testing.T) {
-	for name, lose := range map[string]func(n *cluster.Node) error{
-		"directory": func(n *cluster.Node) error { return os.RemoveAll(n.DataDir()) },
-		"logs": func(n *cluster.Node) (err error) {
-			for _, path := range databaseFiles(n, "*.log") {
+	removing := func(pattern string) func(*cluster.Node) error {
+		return func(n *cluster.Node) (err error) {
+			for _, path := range databaseFiles(n, pattern) {
 				err = errors.Join(err, os.Remove(path))
 			}
 			return err
-		},
+		}
+	}
+	for name, lose := range map[string]func(n *cluster.Node) error{
+		"directory": func(n *cluster.Node) error { return os.RemoveAll(n.DataDir()) },
+		"logs":      removing("*.log"),
+		"manifest":  removing("MANIFEST-*"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
