@@ -83,6 +83,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
 | [notary-seats](notary-seats.md) | Who a storage node's notaries are, why the log takes a seat in three zones, and how seats change. |
 | [double-failures](double-failures.md) | Which double failures a cluster comes back from by itself, and why a lost zone is not among them. |
+| [half-working-nodes](half-working-nodes.md) | Why a storage node with a failing disk exits, and how the simulator compares it with a dead one. |
 | [silent-nodes](silent-nodes.md) | Why a storage node is challenged on demand, and only the ranges in use replace it at once. |
 | [pinned-routes](pinned-routes.md) | How one live replica can vouch for a route, so that a dead zone causes no lookups. |
 | [ban-check](ban-check.md) | Why the lease covers only requests with timestamps, why notaries replaced the outsiders, and when a rebuild asks the operator. |

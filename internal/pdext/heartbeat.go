@@ -132,6 +132,8 @@ type HeartbeatReply struct {
 	Leaders guidance.Encoded
 	// CatchUpBytesPerS limits all the node's copies to lagging voters together, unless it is 0.
 	CatchUpBytesPerS uint64
+	// VotersBehind counts the ranges whose voter on the node is missing, or has yet to catch up.
+	VotersBehind uint64
 }
 
 // Encode returns the answer's unknown fields.
@@ -148,6 +150,9 @@ func (r HeartbeatReply) Encode() []byte {
 	if r.CatchUpBytesPerS != 0 {
 		unknown = append(unknown, field(catchUpRateField, r.CatchUpBytesPerS)...)
 	}
+	if r.VotersBehind != 0 {
+		unknown = append(unknown, field(votersBehindField, r.VotersBehind)...)
+	}
 	return appendSeating(appendLetters(unknown, r.Letters), r.Seating)
 }
 
@@ -156,6 +161,7 @@ const (
 	leadersDigestField   protowire.Number = 7980
 	leadersField         protowire.Number = 7981
 	catchUpRateField     protowire.Number = 7982
+	votersBehindField    protowire.Number = 7989
 )
 
 // DecodeHeartbeatReply reads an answer, which may be nil. PD's has nothing but format level 1.
@@ -165,7 +171,8 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 		unknown = answer.XXX_unrecognized
 	}
 	leaders, _ := find(unknown, leadersField)
-	var refusesClientGo, catchUpBytesPerS uint64
+	var refusesClientGo, catchUpBytesPerS, votersBehind uint64
+	read(unknown, votersBehindField, &votersBehind)
 	read(unknown, catchUpRateField, &catchUpBytesPerS)
 	read(unknown, refusesClientGoField, &refusesClientGo)
 	return HeartbeatReply{
@@ -177,5 +184,6 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 		Seating:          seatingIn(unknown),
 		Leaders:          leaders,
 		CatchUpBytesPerS: catchUpBytesPerS,
+		VotersBehind:     votersBehind,
 	}
 }

@@ -43,6 +43,7 @@ var (
 		Seating:          someSeating,
 		Leaders:          []byte("{}"),
 		CatchUpBytesPerS: 7,
+		VotersBehind:     8,
 	}
 	wholeRegistration = Registration{
 		Store: &metapb.Store{Id: 1}, Claim: Claim{End: 4, Stamp: someStamp}, MaxFormatLevel: 2,

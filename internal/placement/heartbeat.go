@@ -51,7 +51,10 @@ func (l *Leader) Heartbeat(
 
 // addGuidance leaves out the leaders for TiKV and release 0.1.1, which send no digest.
 func (l *Leader) addGuidance(reply *pdext.HeartbeatReply, h pdext.Heartbeat) {
-	l.ranges.besideLookups(func(*rangemap.Map) {
+	l.ranges.besideLookups(func(ranges *rangemap.Map) {
+		if n := ranges.Node(h.From()); n != nil {
+			reply.VotersBehind = uint64(n.VotersBehind())
+		}
 		if l.ctx.Err() != nil {
 			return
 		}

@@ -344,6 +344,7 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	reply.Seating = p.seatingOf(id)
 	reply.Leaders = p.advice.Leaders
 	reply.CatchUpBytesPerS = p.advice.CatchUpBytesPerS
+	reply.VotersBehind = p.advice.VotersBehind
 	if p.fence != (leadership.Fence{}) {
 		answer.XXX_unrecognized = reply.Encode()
 	}

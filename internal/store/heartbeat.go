@@ -187,6 +187,7 @@ func (s *session) takeReply(
 		admission = kvapi.Refused
 	}
 	p.kv.SetAdmission(admission)
+	p.votersBehind.Store(reply.VotersBehind) // The node is not ready before it has a lease.
 	p.bans.NoteCommonWitnesses(generation, reply.CommonWitnesses)
 	p.bans.EnterGeneration(generation) // That judges by the last generation's lease.
 	p.bans.RenewLease(sent.at, sent.atMillis)

@@ -56,6 +56,8 @@ type process struct {
 
 	// toldCoordinator is the highest count of synced writes that a heartbeat has carried.
 	toldCoordinator atomic.Uint64
+	// votersBehind is as of the last heartbeat that was accepted. See readiness.go.
+	votersBehind atomic.Uint64
 	// activeLevel is the format level. See format.go.
 	activeLevel atomic.Int64
 	// safePoint is the highest GC safe point that the coordinator has told this process.

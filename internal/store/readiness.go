@@ -19,6 +19,10 @@ import (
 // So a follower must have heard from its leader in this process, and have applied what that leader
 // said was committed. The check sends nothing and wakes nothing. After a restart every replica is
 // woken, or asks its peers (unchanged.go), and what it hears then is kept while it is quiesced.
+//
+// The node cannot know of the ranges that split off while it was away, if it skips those splits and
+// waits for copies. Yet they count on its vote. So the coordinator says, in each heartbeat's
+// answer, how many of the node's voters are missing or behind, by their leaders' reports.
 
 // leaderNews is what this process has heard from a replica's leader. It is not on the disk.
 type leaderNews struct {
@@ -82,7 +86,7 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 }
 
 // checkReady returns nil if every replica on this node may vote, has a current leader, and is not
-// known to be behind, and if the node holds a serving lease.
+// known to be behind, if no range waits for a voter here, and if the node holds a serving lease.
 func (p *process) checkReady(ctx context.Context) error {
 	var waiting, leaderless, behind, stopped, total int
 	var lacksLease bool
@@ -119,6 +123,10 @@ func (p *process) checkReady(ctx context.Context) error {
 	case lacksLease:
 		return fmt.Errorf("the coordinator has accepted no heartbeat from it within %v: "+
 			"mend its way to the members", pdext.ServingLease)
+	}
+	if awaited := p.votersBehind.Load(); awaited > 0 {
+		return fmt.Errorf("%d ranges count on a replica here that has yet to arrive or catch up",
+			awaited)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 func (h *host) isReady() bool {
@@ -83,4 +84,18 @@ func TestFollowerIsBehindUntilItAppliesWhatItsLeaderCommitted(t *testing.T) {
 	expect(3, 100, false, "while a new entry is on its way")
 	news.note(4, 5, 102, 100)
 	expect(4+lagTicks, 100, true, "when that entry is late")
+}
+
+func TestANodeIsNotReadyWhileRangesWaitForItsVoters(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 3, 1)
+	h := c.hosts[0]
+	c.awaitQuiescence()
+	c.await("it is ready", h.isReady)
+	c.advise(pdext.HeartbeatReply{VotersBehind: 3})
+	c.await("it is not ready", func() bool { return !h.isReady() })
+	c.advise(pdext.HeartbeatReply{})
+	c.await("it is ready again", h.isReady)
 }

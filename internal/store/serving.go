@@ -114,7 +114,7 @@ func (n *node) serving() pdext.Serving {
 	}
 	s.Served = n.resting.servedRanges()
 	for node := range n.peers.shared {
-		if _, silent := n.mesh.Silence(node, now); silent {
+		if _, silent := n.mesh.Silence(node, now); silent || n.peers.suspicion.IsHung(node) {
 			s.Unheard = append(s.Unheard, node)
 			if n.awaits(node) && !slices.Contains(s.Witnesses, node) {
 				s.Witnesses = append(s.Witnesses, node)

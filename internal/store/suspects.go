@@ -31,13 +31,19 @@ func (n *node) noteSignOfLife(from uint64, m wire.Message) {
 
 // doubtLeader challenges all of a follower's peers, since the successor may have failed too.
 func (n *node) doubtLeader(r *replica) {
+	for _, p := range r.Region.Peers {
+		if p != r.self {
+			n.challenge(p.StoreId)
+		}
+	}
+}
+
+func (n *node) challenge(node uint64) {
 	if n.formatLevel() < challengeLevel {
 		return
 	}
-	for _, p := range r.Region.Peers {
-		if p != r.self && n.peers.suspicion.Doubt(p.StoreId) {
-			n.sendNow(p.StoreId, wire.Message{Kind: wire.KindChallenge})
-		}
+	if n.peers.suspicion.Doubt(node) {
+		n.sendNow(node, wire.Message{Kind: wire.KindChallenge})
 	}
 }
 
@@ -48,6 +54,11 @@ func (n *node) meetChallenge(from uint64) {
 func (n *node) tickSuspicion() {
 	if n.notaries.IsLate() {
 		return
+	}
+	for node := range n.peers.shared {
+		if n.peers.suspicion.IsOverdue(node) && !n.peers.silent[node] {
+			n.challenge(node)
+		}
 	}
 	isShared := func(node uint64) bool { return n.peers.shared[node] > 0 }
 	for _, node := range n.peers.suspicion.Tick(tickInterval, n.peers.extraTimeout, isShared) {

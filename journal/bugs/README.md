@@ -208,31 +208,31 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## A storage node's disk, memory and loop
 
-- [bad-block-forgotten](bad-block-forgotten.md): a node that has exited on a bad block restarts as sound, and is never repaired.
+- [bad-block-forgotten](bad-block-forgotten.md): a node that had exited on a bad block restarted as sound, and was never repaired.
 - [bulk-removal](bulk-removal.md): removing a replica stopped its node, or crashed it.
 - [collected-space-stays](collected-space-stays.md): much of a collected range's disk space was not given back.
-- [copy-hides-read-error](copy-hides-read-error.md): a copy's sender hides its disk's read errors, so drains and repairs stall.
+- [copy-hides-read-error](copy-hides-read-error.md): a copy's sender hid its disk's read errors, so drains and repairs stalled.
 - [copy-index](copy-index.md): one incoming copy could fill a node's memory, and eight its disk.
-- [dead-node-connection-not-redialled](dead-node-connection-not-redialled.md): after a network cut heals, storage nodes stay on their dead connections.
+- [dead-node-connection-not-redialled](dead-node-connection-not-redialled.md): after a network cut healed, storage nodes stayed on their dead connections.
 - [delete-range-stall](delete-range-stall.md): a DeleteRange that finds little stops the nodes of its range.
 - [deleted-directory-counts-as-sound](deleted-directory-counts-as-sound.md): a node whose directory was deleted went on confirming writes.
 - [deleted-space](deleted-space.md): deleting large values frees no disk.
-- [deleted-tables-count-as-sound](deleted-tables-count-as-sound.md): a node whose tables were deleted goes on confirming writes.
+- [deleted-tables-count-as-sound](deleted-tables-count-as-sound.md): a node whose tables were deleted went on confirming writes.
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
 - [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.
-- [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burns a core and floods its log.
+- [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burned a core and flooded its log.
 - [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.
-- [hung-disk-not-repaired](hung-disk-not-repaired.md): a node whose disk hangs is not repaired while its ranges are only read.
+- [hung-disk-not-repaired](hung-disk-not-repaired.md): a node whose disk hung was not repaired while its ranges were only read.
 - [install-stall](install-stall.md): catching up with one full range stops a node for seconds.
 - [kept-logs](kept-logs.md): a node's return makes the others load all that it missed.
-- [large-puts-never-land](large-puts-never-land.md): on a slow link, a value within the limit is never written.
+- [large-puts-never-land](large-puts-never-land.md): on a slow link, a value within the limit was never written.
 - [lock-search](lock-search.md): abandoned locks in a full range stop a node's reads.
 - [lock-versions](lock-versions.md): to find a key's value, the loop reads every version that only locked it.
 - [node-files-readable-by-all](node-files-readable-by-all.md): every local user could read a node's data and its secret.
 - [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
 - [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
-- [ready-without-split-off-replicas](ready-without-split-off-replicas.md): `ready` passes while a node lacks the ranges that split off in its absence.
+- [ready-without-split-off-replicas](ready-without-split-off-replicas.md): `ready` passed while a node lacked the ranges that split off in its absence.
 - [refused-directory-is-rewritten](refused-directory-is-rewritten.md): a node rewrote a directory of a newer format before it refused it.
 - [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
 - [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
@@ -298,6 +298,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [adopted-move-in-rack](adopted-move-in-rack.md): after a failover, a move within a rack gave that rack two voters of four.
 - [batch-reads-keep-node-hot](batch-reads-keep-node-hot.md): a range that is read in batches is split at its edge, and its node stays hot.
 - [compressed-move](compressed-move.md): ranges that compress well are never repaired or drained.
+- [copy-goes-on-to-full-node](copy-goes-on-to-full-node.md): the planner kept a copy going to a node that had filled up.
 - [copy-grants](copy-grants.md): the grants for copies can keep a repair from finishing.
 - [crash-loop-goes-unnoticed](crash-loop-goes-unnoticed.md): a storage node that crashes every few seconds is given leaders again each time.
 - [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
@@ -315,7 +316,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [healthy-with-broken-spread](healthy-with-broken-spread.md): `status` says HEALTHY while a hard spread is broken and cannot be mended.
 - [healthy-with-extra-voter](healthy-with-extra-voter.md): `status` says HEALTHY while a range has a voter too many.
 - [large-rack](large-rack.md): nothing is repaired after the loss of a rack with most of the nodes.
-- [leader-handed-to-unapplied-node](leader-handed-to-unapplied-node.md): a returning node is given leaders before it has applied its log, and those ranges stop.
+- [leader-handed-to-unapplied-node](leader-handed-to-unapplied-node.md): a returning node was given leaders before it had applied its log, and those ranges stopped.
 - [long-repair-wait](long-repair-wait.md): with a `repair_wait` of a day, a dead replica on a live node is never replaced.
 - [maintenance-amid-move](maintenance-amid-move.md): a move could put a majority on nodes that were in maintenance.
 - [maintenance-hangs-after-two-reboots](maintenance-hangs-after-two-reboots.md): planned reboots count as flapping, so the next `maintenance start` hangs.

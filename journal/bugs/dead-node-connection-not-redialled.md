@@ -1,6 +1,6 @@
-# dead-node-connection-not-redialled: after a network cut heals, storage nodes stay on their dead connections
+# dead-node-connection-not-redialled: after a network cut healed, storage nodes stayed on their dead connections
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** `Mesh.pump` (internal/store/link/mesh.go) has only a write deadline. Pings fit in the socket's buffer, so it never expires. Nothing hangs up on a peer that is taken for dead, and `listen` leaves the outgoing connection alone when the incoming one times out or is replaced. `ss` shows those sockets, with 40 s to their next try. By reading, a longer cut costs up to 2 minutes.
 
-**A fix, not yet tried.** Redial a peer that has been silent, or use `dial.EndIfUnacknowledged`, as the client does. Do not hang up on a peer that is merely busy: it takes that for a crash.
+**Fix.** The kernel ends a connection for messages once its data has gone unacknowledged for 6 s (`TCP_USER_TIMEOUT`), and the next ping dials again.
+A peer that is only busy or paused still acknowledges. In the script, writes went on after 1 s.
 
-**Test.** `TestDeadNodeConnectionNotRedialled`, which is marked as expected to fail.
+**Cost.** A peer whose socket stays full for 6 s is dialled again too, where that took 30 s. It counts as dead by then.
+
+**Tests.** `TestTheKernelBoundsWhatWaitsOnAConnectionForMessages` checks the socket's option. No test in CI cuts a real network for that long.

@@ -1,6 +1,6 @@
-# hung-disk-not-repaired: a node whose disk hangs is not repaired while its ranges are only read
+# hung-disk-not-repaired: a node whose disk hung was not repaired while its ranges were only read
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** `process.receive` (internal/store/receive.go) answers notaries' and ban probes outside the loop. `Mesh.hear` takes any frame for life. Only followers challenge peers (`doubtLeader`), so a quiesced leader never reports the replica down. `repairNeed` (internal/placement/planner/repair.go) then waits ten times as long. Read, and `explain` confirms it.
 
-**A fix, not yet tried.** Count a replica as heard only by messages from its node's loop, such as its lists of followed ranges. Keep the long wait for a node that is merely cut off from the coordinator. Sending probes through the loop would slow every read.
+**Fix.** A node's loop sends each peer a message every second. A peer that misses it for 1.5 s now challenges the node, and takes it for dead 3 s
+after the last, whatever else the link carries. Reports count the time that it is down from that message, and heartbeats list it as unheard. In the
+script, repair ended after 15 s.
 
-**Test.** `TestHungDiskNotRepaired`, which is marked as expected to fail.
+**Cost.** A node whose loop stalls for 3 s now counts as dead even while it answers probes. Challenges need a finalized upgrade from 0.1.1.
+
+**Tests.** The ailment `hung` of `TestSimulatorWithAnAilingNode`, with its mutant.

@@ -1,6 +1,6 @@
-# leader-handed-to-unapplied-node: a returning node is given leaders before it has applied its log, and those ranges stop
+# leader-handed-to-unapplied-node: a returning node was given leaders before it had applied its log, and those ranges stopped
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,13 @@
 
 **Cause.** `step.leavesHealthy` (internal/store/step.go) and `follower.lags` (leader.go) go by Raft's match index. A follower acknowledges entries long before it applies them (deferral.go). The new leader serves nothing until it has applied them all. Read, and the symptoms match.
 
-**A fix, not yet tried.** A follower reports what it has applied. It counts as behind, and gets no leadership, until that is near the commit index. Serving before applying would give stale reads. `handOver` (cutoff.go), `successor` (group.go), promotions and merges ignore it too.
+**Fix.** A follower's answers say how many committed entries it has yet to apply (applylag.go), in a field that older nodes leave at 0 and ignore. Its
+leader reports it as pending, and refuses transfers to it and merges, whoever asks for them. The follower asks for no votes meanwhile. It is not
+simply counted as behind, since it does help to commit, and `status` would then call a range unavailable that serves. In the script, the longest read
+fell to 0.6 s.
 
-**Test.** `TestLeaderHandedToUnappliedNode`, which is marked as expected to fail.
+**Cost.** A range stays awake until its live followers have applied its log. If the chosen successor of a dead leader is still applying, the others
+wait for Raft's own timeout of up to 3 s.
+
+**Tests.** `TestAFollowerIsPendingUntilItHasAppliedItsLog`, `TestAReplicaDoesNotStandForElectionBeforeItHasAppliedItsLog`, and the ailment `unapplied`
+of `TestSimulatorWithAnAilingNode`, with its mutant.

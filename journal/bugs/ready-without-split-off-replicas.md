@@ -1,6 +1,6 @@
-# ready-without-split-off-replicas: `ready` passes while a node lacks the ranges that split off in its absence
+# ready-without-split-off-replicas: `ready` passed while a node lacked the ranges that split off in its absence
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** Read, and borne out by the control. `checkReady` (`internal/store/readiness.go`) looks only at the replicas that exist on the node. The narrowed parent is copied at once. Its pieces list the node as a voter, but do not exist there until their copies arrive.
 
-**A fix, not yet tried.** A node is ready only once it has every replica that the ranges count on. Ask the coordinator or the leaders. Waiting only for running copies would miss the queued ones.
+**Fix.** The answer to each heartbeat says how many of the node's voters are reported as pending, or are more than it has replicas. The node is ready
+only at 0. Noting the leaders' messages to missing replicas was considered, but a leader that waits for its turn to wake sends none.
 
-**Test.** `TestReadyWithoutSplitOffReplicas`, which is marked as expected to fail.
+**Cost.** `ready` waits for the leaders' reports, and for one more heartbeat. Under an older coordinator, or PD, it is as before.
+
+**Tests.** `TestANodeIsToldOfTheVotersThatItsRangesWaitFor` and `TestANodeIsNotReadyWhileRangesWaitForItsVoters`.

@@ -176,14 +176,14 @@ func (m *Map) listOnNodes(at slotID) {
 	s := m.slot(at)
 	r := Range{Leader: s.leader, Replicas: m.replicas.get(s.replicas), Bytes: s.bytes}
 	m.noteID(uint64(s.id))
-	m.totals.add(&r, false, +1)
+	m.totals.add(&r, +1)
 	m.sizeClasses[bits.Len64(uint64(r.Bytes))]++
 	for i, replica := range r.Replicas {
 		m.noteID(replica.ID)
 		n := m.nodeEntry(replica.Node)
 		r.Replicas[i].nodeIndex = uint32(len(n.slots))
 		n.slots = append(n.slots, at)
-		n.Totals.add(&r, replica.Node == r.Leader, +1)
+		n.Totals.addReplica(&r, replica, +1)
 	}
 }
 

@@ -118,7 +118,7 @@ func audit(t *rapid.T, v *Map) {
 			t.Fatalf("by ID %v, by key %v, in a scan %v", byID, byKey, r)
 		}
 		for _, replica := range r.Replicas {
-			totals[replica.Node].add(&r, replica.Node == r.Leader, 1)
+			totals[replica.Node].addReplica(&r, replica, 1)
 		}
 		covered = covered && (i == 0 || adjoins)
 		if r.Fresh {

@@ -107,19 +107,34 @@ type Totals struct {
 	Bytes         int64 `json:"bytes"`
 	// LedWithLearner counts the ranges that are led and have a learner.
 	LedWithLearner int `json:"-"`
+	// Voters counts the replicas that are no learners, and PendingVoters those of them that lag.
+	Voters        int `json:"-"`
+	PendingVoters int `json:"-"`
 	// LeaderLoad is the load of the ranges that are led, and ReplicaLoad that of all that are held.
 	// Only ranges that have reported in this term count.
 	LeaderLoad  Load `json:"leader_load"`
 	ReplicaLoad Load `json:"replica_load"`
 }
 
-func (t *Totals) add(r *Range, leads bool, times int) {
+func (t *Totals) add(r *Range, times int) {
 	t.Replicas += times
 	t.Bytes += int64(times) * r.Bytes
 	t.ReplicaLoad.add(r.Load, int64(times))
 	if r.Fresh {
 		t.FreshReplicas += times
 	}
+}
+
+// addReplica is add for the totals of the node that has this replica of r.
+func (t *Totals) addReplica(r *Range, replica Replica, times int) {
+	t.add(r, times)
+	if !replica.Learner {
+		t.Voters += times
+	}
+	if !replica.Learner && replica.Pending {
+		t.PendingVoters += times
+	}
+	leads := replica.Node == r.Leader
 	if leads {
 		t.Leaders += times
 		t.LeaderLoad.add(r.Load, int64(times))
@@ -218,6 +233,12 @@ func (m *Map) Node(id NodeID) *Node {
 
 // Nodes returns every node, removed ones too, in order of ID. The slice is the map's own.
 func (m *Map) Nodes() []*Node { return m.recorded }
+
+// VotersBehind counts the voters that ranges have on n, and cannot yet commit with. A new leader
+// takes a second to report one as pending, so the node's own count of replicas is compared too.
+func (n *Node) VotersBehind() int {
+	return max(n.Totals.PendingVoters, n.Totals.Voters-n.Stats.Replicas)
+}
 
 // RangeOn returns the i-th range with a replica on n, for 0 <= i < n.Totals.Replicas. The order is
 // arbitrary, but the same for the same history of reports.

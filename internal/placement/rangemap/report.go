@@ -244,10 +244,10 @@ func (m *Map) addToTotals(at slotID, times int) {
 	}
 	// A confirmation does not update Totals, so there only a range that has reported is fresh.
 	r.Fresh = m.slot(at).freshIn == m.localTerm
-	m.totals.add(&r, false, times)
+	m.totals.add(&r, times)
 	m.sizeClasses[bits.Len64(uint64(r.Bytes))] += times
 	for _, replica := range r.Replicas {
-		m.nodes[replica.Node].Totals.add(&r, replica.Node == r.Leader, times)
+		m.nodes[replica.Node].Totals.addReplica(&r, replica, times)
 	}
 }
 

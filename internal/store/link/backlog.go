@@ -35,7 +35,7 @@ func (m *Mesh) shareBacklog(p *peer, certificate string) {
 
 // countBacklog must follow each change to what waits for p.
 func (p *peer) countBacklog() {
-	waiting := len(p.queue) + p.writingBytes
+	waiting := len(p.queue) + p.bulk.bytes + p.writingBytes
 	if p.backlogBytes <= keptQueueBytes || waiting < p.backlogBytes {
 		p.movedAt = p.backlog.added
 	}
@@ -58,6 +58,7 @@ func (m *Mesh) shed(b *backlog) {
 			return
 		}
 		stuck.queue = nil
+		stuck.bulk.drop()
 		if stuck.writingBytes > keptQueueBytes {
 			stuck.hangUp() // Nothing else ends a write, and frees its buffer.
 			stuck.writingBytes = 0

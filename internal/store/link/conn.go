@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -35,6 +36,11 @@ const (
 	// stallTimeout is how long a connection may make no progress before it is given up for a new
 	// one.
 	stallTimeout = 30 * time.Second
+	// deadPathTimeout ends a connection for messages whose data the other machine does not
+	// acknowledge. Pings never fill the socket's buffer, so no write stalls. TCP would go on
+	// doubling its pauses, and stay silent for up to 2 minutes after a cut had healed. With this
+	// limit, no pause exceeds silenceLimit.
+	deadPathTimeout = 2 * silenceLimit
 )
 
 // hello is the first frame from the node that dialled.
@@ -75,6 +81,8 @@ type welcome struct {
 	// LastCommand is as in Config. Nothing here reads it, but it must be sent: release 0.1.1 takes
 	// a node that tells no more than 14 for release 0.1.0, and then skips its checks of that node.
 	LastCommand int `json:",omitempty"`
+	// TakesPieces is false from a release that needs each message in one frame. See bulk.go.
+	TakesPieces bool `json:",omitempty"`
 }
 
 // Stream is a connection between two nodes that carries frames, each a length and that many bytes.
@@ -88,6 +96,8 @@ type Stream struct {
 	remote incarnation.Incarnation
 	// remoteAddr is where the other end said that it listens, if it was the one that dialled.
 	remoteAddr string
+	// takesPieces is as in the other end's welcome, if this end dialled.
+	takesPieces bool
 	// chargedBytes is the size of the last frame, which counts against the connection's limit.
 	chargedBytes int
 }
@@ -129,12 +139,11 @@ func (s *Stream) readFrame(limit uint32) ([]byte, error) {
 // Send writes one frame.
 func (s *Stream) Send(body []byte) error {
 	frame := make([]byte, 0, 4+frameHeadBytes+len(body))
-	frame = binary.BigEndian.AppendUint32(frame, uint32(frameHeadBytes+len(body)))
 	s.mesh.mu.Lock()
-	frame = s.mesh.appendHead(frame, s.peer, frameMessage)
+	frame = s.mesh.appendStamped(frame, s.peer, frameMessage, body)
 	s.peer.told = s.mesh.stamp.Writes
 	s.mesh.mu.Unlock()
-	return s.write(append(frame, body...))
+	return s.write(frame)
 }
 
 func (s *Stream) write(frames []byte) error {
@@ -217,6 +226,10 @@ func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if why == forMessages {
+		dial.EndIfUnacknowledged(conn, deadPathTimeout)
+		dial.LimitUnsent(conn, maxUnsentBytes)
+	}
 	// Little ever comes back to the node that dialled, and there are hundreds of these buffers.
 	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, 64), mesh: m, peer: p}
 	s.hears = func() bool { return m.Dialer.Machine.Hears(addr) }
@@ -239,6 +252,7 @@ func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error
 	}
 	m.noteBarrier(p, barrier, answer.Record)
 	s.remote = answer.StartStamp.Incarnation
+	s.takesPieces = answer.TakesPieces
 	return s, nil
 }
 
@@ -328,6 +342,7 @@ func (m *Mesh) answerHello(ctx context.Context, conn net.Conn) (*Stream, hello, 
 	}
 	answer := welcome{Version: version, Cluster: m.Cluster, Node: m.Node, StartStamp: m.startStamp}
 	answer.LastCommand = m.LastCommand
+	answer.TakesPieces = true
 	if h.Version != version || h.Cluster != m.Cluster || h.To != m.Node || h.From == m.Node {
 		_ = s.sendJSON("", answer) // It tells the other node what is wrong.
 		return nil, h, fmt.Errorf("node %d wanted another node or version", h.From)

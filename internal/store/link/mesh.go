@@ -47,6 +47,10 @@ const (
 	framePing = iota // The sender is watching the receiver, and wants to hear from it.
 	framePong
 	frameMessage
+	// These carry one message in several frames. See bulk.go.
+	frameFirstPiece
+	frameNextPiece
+	frameLastPiece
 
 	frameHeadBytes = 8 + incarnation.SignatureBytes + 1
 )
@@ -64,6 +68,9 @@ type Config struct {
 	// LastCommand is the highest number of a command in a range's log that this node can apply.
 	LastCommand int
 
+	// IsBulk says that other messages may overtake this one. Those for which it is true keep their
+	// order, and so do the rest. It may be nil.
+	IsBulk func(message []byte) bool
 	// Receive takes a message. While it blocks, nothing more is read from that node. Here and in
 	// Stream and Sync, ctx ends if this side closes the connection, and trust.CallerFrom finds the
 	// other node's certificate in it.
@@ -138,7 +145,8 @@ type peer struct {
 	// told is the highest count of writes that this process has put on a connection to the peer.
 	told  uint64
 	queue []byte
-	// writingBytes have left the queue, and are being written. backlogBytes is what the two
+	bulk  bulkQueue
+	// writingBytes have left the queues, and are being written. backlogBytes is what the three
 	// together have added to backlog.
 	writingBytes int
 	backlogBytes int
@@ -324,7 +332,7 @@ func (m *Mesh) Watch(wanted func(node uint64) bool) {
 	}
 }
 
-// Send queues a message and returns at once.
+// Send queues a message and returns at once. The caller must not change the message afterwards.
 func (m *Mesh) Send(to uint64, message []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -343,8 +351,11 @@ func (m *Mesh) addFrame(p *peer, kind byte, message []byte) bool {
 	if p.banned || len(p.queue) > maxQueuedBytes || m.ctx.Err() != nil {
 		return false
 	}
-	p.queue = binary.BigEndian.AppendUint32(p.queue, uint32(frameHeadBytes+len(message)))
-	p.queue = append(m.appendHead(p.queue, p, kind), message...)
+	if kind == frameMessage && m.mustYield(p, message) {
+		p.bulk.add(message)
+	} else {
+		p.queue = m.appendStamped(p.queue, p, kind, message)
+	}
 	p.countBacklog()
 	m.shed(p.backlog)
 	return true
@@ -365,6 +376,12 @@ func (m *Mesh) enqueue(p *peer, kind byte, message []byte) {
 	case p.wake <- struct{}{}:
 	default:
 	}
+}
+
+// appendStamped adds a whole frame. The caller holds m.mu.
+func (m *Mesh) appendStamped(to []byte, p *peer, kind byte, body []byte) []byte {
+	to = binary.BigEndian.AppendUint32(to, uint32(frameHeadBytes+len(body)))
+	return append(m.appendHead(to, p, kind), body...)
 }
 
 // appendHead begins a frame. The caller holds m.mu.
@@ -393,6 +410,7 @@ func (m *Mesh) send(ctx context.Context, p *peer) {
 	defer m.mu.Unlock()
 	p.sending = false
 	p.queue = nil
+	p.bulk.drop()
 	p.writingBytes = 0
 	p.countBacklog()
 	p.hangUp()
@@ -414,6 +432,8 @@ func (m *Mesh) pump(ctx context.Context, p *peer, s *Stream) error {
 		m.mu.Lock()
 		frames = frames[:0]
 		frames, p.queue = p.queue, frames
+		frames = m.appendBulk(frames, p, s.takesPieces)
+		hasMore := p.bulk.bytes > 0
 		p.writingBytes = len(frames)
 		p.countBacklog()
 		p.told = m.stamp.Writes
@@ -434,6 +454,9 @@ func (m *Mesh) pump(ctx context.Context, p *peer, s *Stream) error {
 			p.writingBytes = 0
 			p.countBacklog()
 			m.mu.Unlock()
+		}
+		if hasMore {
+			continue
 		}
 		select {
 		case <-p.wake:
@@ -541,8 +564,9 @@ func (m *Mesh) listen(ctx context.Context, s *Stream) error {
 	m.enqueue(p, framePong, nil)
 	m.mu.Unlock()
 	waitingSince := m.Dialer.Machine.Now()
+	var pieces assembly
 	for {
-		kind, message, err := s.receiveFrame()
+		kind, message, err := pieces.receiveFrom(s)
 		if errors.Is(err, errCutOff) {
 			continue
 		}

@@ -10,9 +10,10 @@
 // # The rule
 //
 // A node challenges a peer only when it has a reason: a client is looking for another leader of one
-// of the peer's ranges, or that leader's heartbeat is late. The answer has to pass the peer's event
-// loop and its notaries, as any useful message does. Any other message that has done so counts too.
-// A peer that sends none in time is a suspect.
+// of the peer's ranges, that leader's heartbeat is late, or the peer's event loop has missed the
+// message that it sends each second. The answer has to pass that loop and the peer's notaries, as
+// any useful message does. Any other message that has done so counts too. A peer that sends none in
+// time is a suspect.
 //
 // Only the ranges that are in use replace a suspect, so a mistake costs few elections. Three things
 // make mistakes rare on a busy machine:
@@ -37,6 +38,9 @@ const (
 	memory = 30 * time.Second
 	// deadAfter is the link's own limit. An answer that takes longer is a return, and not slowness.
 	deadAfter = 3 * time.Second
+	// overdueAfter leaves a challenge the other half, so that a hung peer is found as soon as a
+	// dead one.
+	overdueAfter = deadAfter / 2
 	// A challenge may be lost. It is repeated after half of its age, within these bounds.
 	minRepeat = 200 * time.Millisecond
 	maxRepeat = time.Second
@@ -119,7 +123,7 @@ func (d *Detector) Tick(
 		age := d.now - p.challengedAt
 		patience := min(max(minPatience, slack*p.slowest), deadAfter)
 		p.isSuspect = p.isSuspect || age > patience+extra
-		p.isHung = p.isHung || min(age, d.now-p.loopAt) > deadAfter+extra
+		p.isHung = p.isHung || min(age+overdueAfter, d.now-p.loopAt) > deadAfter+extra
 		if d.now >= p.repeatAt {
 			p.repeatAt = d.now + min(max(age/2, minRepeat), maxRepeat)
 			toChallenge = append(toChallenge, node)
@@ -127,6 +131,17 @@ func (d *Detector) Tick(
 	}
 	return toChallenge
 }
+
+// Silence is how long ago a peer's loop last sent anything, or 0 if that is not known.
+func (d *Detector) Silence(node uint64) time.Duration {
+	if p := d.peers[node]; p != nil {
+		return d.now - p.loopAt
+	}
+	return 0
+}
+
+// IsOverdue says that a peer's loop has been silent for long enough to doubt it.
+func (d *Detector) IsOverdue(node uint64) bool { return d.Silence(node) >= overdueAfter }
 
 // IsSuspect says that the ranges which are in use should do without a peer.
 func (d *Detector) IsSuspect(node uint64) bool {

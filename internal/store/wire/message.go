@@ -14,8 +14,9 @@ import (
 type Kind = uint64
 
 const (
-	// KindRaft carries a message of Raft's. With a heartbeat, Index is the leader's commit index,
-	// or 0 from an older release.
+	// KindRaft carries a message of Raft's. With a heartbeat, Index is the leader's commit index.
+	// From a follower, it counts the committed entries that it has yet to apply. An older release
+	// may send 0 for either.
 	KindRaft Kind = iota + 1
 	// KindMissing answers for a replica that the node does not have. Its body is empty, unless the
 	// node disowns the replica that asked. If not, Peers is whom else to ask. See node.disowns.

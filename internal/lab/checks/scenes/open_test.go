@@ -6,19 +6,9 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
-func TestBadBlockForgotten(t *testing.T) {
-	knownbug.Expect(t, "bad-block-forgotten", "FAULT: ")
-	play(t, "bad-block-forgotten")
-}
-
 func TestBatchReadsKeepNodeHot(t *testing.T) {
 	knownbug.Expect(t, "batch-reads-keep-node-hot", "FAULT: ")
 	play(t, "batch-reads-keep-node-hot")
-}
-
-func TestCopyHidesReadError(t *testing.T) {
-	knownbug.Expect(t, "copy-hides-read-error", "FAULT: ")
-	play(t, "copy-hides-read-error")
 }
 
 func TestCrashLoopGoesUnnoticed(t *testing.T) {
@@ -39,16 +29,6 @@ func TestCutLinkStopsGC(t *testing.T) {
 func TestCutLinkWakesAllRanges(t *testing.T) {
 	knownbug.Expect(t, "cut-link-wakes-all-ranges", "FAULT: ")
 	play(t, "cut-link-wakes-all-ranges")
-}
-
-func TestDeadNodeConnectionNotRedialled(t *testing.T) {
-	knownbug.Expect(t, "dead-node-connection-not-redialled", "FAULT: ")
-	play(t, "dead-node-connection-not-redialled")
-}
-
-func TestDeletedTablesCountAsSound(t *testing.T) {
-	knownbug.Expect(t, "deleted-tables-count-as-sound", "FAULT: ")
-	play(t, "deleted-tables-count-as-sound")
 }
 
 func TestDrainAcceptedWithoutRoom(t *testing.T) {
@@ -79,11 +59,6 @@ func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
 func TestFastKeeperStallsTimestamps(t *testing.T) {
 	knownbug.Expect(t, "fast-keeper-stalls-timestamps", "FAULT: ")
 	play(t, "fast-keeper-stalls-timestamps")
-}
-
-func TestFullDiskNodeSpins(t *testing.T) {
-	knownbug.Expect(t, "full-disk-node-spins", "FAULT: ")
-	play(t, "full-disk-node-spins")
 }
 
 func TestFullLogBlocksRestore(t *testing.T) {
@@ -126,24 +101,9 @@ func TestHealthyWithExtraVoter(t *testing.T) {
 	play(t, "healthy-with-extra-voter")
 }
 
-func TestHungDiskNotRepaired(t *testing.T) {
-	knownbug.Expect(t, "hung-disk-not-repaired", "FAULT: ")
-	play(t, "hung-disk-not-repaired")
-}
-
 func TestKubernetesMembersHaveNoZone(t *testing.T) {
 	knownbug.Expect(t, "kubernetes-members-have-no-zone", "FAULT: ")
 	play(t, "kubernetes-members-have-no-zone")
-}
-
-func TestLargePutsNeverLand(t *testing.T) {
-	knownbug.Expect(t, "large-puts-never-land", "FAULT: ")
-	play(t, "large-puts-never-land")
-}
-
-func TestLeaderHandedToUnappliedNode(t *testing.T) {
-	knownbug.Expect(t, "leader-handed-to-unapplied-node", "FAULT: ")
-	play(t, "leader-handed-to-unapplied-node")
 }
 
 func TestLosableRackStopsCluster(t *testing.T) {
@@ -219,11 +179,6 @@ func TestRackMaintenanceStopsAllRanges(t *testing.T) {
 func TestRaisedBudgetIgnored(t *testing.T) {
 	knownbug.Expect(t, "raised-budget-ignored", "FAULT: ")
 	play(t, "raised-budget-ignored")
-}
-
-func TestReadyWithoutSplitOffReplicas(t *testing.T) {
-	knownbug.Expect(t, "ready-without-split-off-replicas", "FAULT: ")
-	play(t, "ready-without-split-off-replicas")
 }
 
 func TestRebuildBesideCutLink(t *testing.T) {
