@@ -220,7 +220,6 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
-- A new leader of the members kept an adopted copy going to a full node for over 30 s, twice. The ranges were served, and had three voters.
 - By reading, a range that has shrunk to one replica cannot get its route back if the members lose the newer routes, and a removed replica has
   missed its removal. That could not be staged, since routes are saved at once.
 - By reading, `WrapPD` does not always end before its client does, so a double race could give a timestamp of 0. 1,800 closes under load showed none.
