@@ -164,8 +164,9 @@ func (w *world) demandWrites() {
 // The mutants share the binary, and each takes one ailment's remedy away.
 func TestSimulatorWithAnAilingNode(t *testing.T) {
 	mutations := map[string]struct{ verdict, file, old, replacement string }{
-		"hung":      {countsAsSound, "suspects.go", "n.peers.suspicion.IsOverdue(", "KEPT && OLD"},
-		"full":      {countsAsSound, "engine/disk.go", "exitOnFaults(options, exit)", "if KEPT { OLD }"},
+		"hung": {countsAsSound, "suspects.go", "n.peers.suspicion.IsOverdue(", "KEPT && OLD"},
+		"full": {countsAsSound, "engine/disk.go",
+			"exitOnFaults(options, exit)", "if KEPT { OLD }"},
 		"deleted":   {countsAsSound, "engine/inventory.go", "v.neededNow()[path]", "KEPT && OLD"},
 		"unapplied": {stallsService, "step.go", "s.awaitsApplying(g)", "KEPT && OLD"},
 	}
