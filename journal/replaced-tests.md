@@ -1172,3 +1172,8 @@ the agreement to arrive before the objection. A new case fixes that order in sim
 `TestCongestionStorms` kills a minority at its end only if all members vote. It judged that by the applied list, and so killed one of two voters if a demotion was still in the log ([slow-disk-and-loss](bugs/slow-disk-and-loss.md)).
 It now looks at the logs too. Its limits and seeds are unchanged. `TestTwoMembersComeBackIfTheThirdDiesDuringADemotion` succeeds the marked `TestTwoMembersServeDespiteASlowDiskAndLoss`. It stages that history, with a roll,
 and demands service within the 45 s of a recovery, where the old test demanded an election within 40 s that the promises rule out. This has had no second reading.
+
+## A removal that meets a demotion
+
+`TestAFullDiskCostsNoHealthyMemberItsVote` removes a member 10.1 s after its disk has filled. Such a member is now demoted at that very time, and in 1 of 20 plays the leader answered "try again".
+The test now does that for up to 10 ms, as package `member` would. Its times, seeds and checks are unchanged. This has had no second reading.

@@ -327,6 +327,21 @@ func (s scene) mustCommit() {
 	}
 }
 
+// removeOnceNotBusy asks again while another change is being committed, as package member does.
+func (s scene) removeOnceNotBusy(leader, m *Member) {
+	s.t.Helper()
+	var err error
+	s.RunUntil(10*time.Millisecond, func() bool {
+		leader.Do(func(n *leadership.Node, t leadership.Time) {
+			err = n.RemoveMember(t, 0, m.name)
+		})
+		return err != leadership.ErrBusy
+	})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
 // The two members that can write are a majority, and stay one, whichever of the others is full.
 func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 	for _, leaderIsFull := range []bool{false, true} {
@@ -350,7 +365,7 @@ func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 					}
 				})
 			}
-			s.remove(leader, full)
+			s.removeOnceNotBusy(leader, full)
 			s.Run(time.Second)
 			s.mustCommit()
 		})
