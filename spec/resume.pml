@@ -46,6 +46,7 @@ bit isConfirmed;
 bit wasRolled;
 bit isExcused;
 bit nothingConfirmedIsLost = true;
+bit soundLogsAreKept = true;
 bit neverResumes = true;
 
 /* These are zero between steps. among is the set of members that take part in one. */
@@ -60,9 +61,23 @@ inline finish() {
 	i = 0; count = 0; best = 0; newest = 0; among = 0
 }
 
-/* A majority stores the leader's log. Those members are sound from then on. */
+#ifdef OLD_ADOPTION
+#define KEEPS_LOG(m) false
+#else
+#define KEEPS_LOG(m) (isUnproven && ROLL(disk[m]) > ROLL(leader))
+#endif
+#define IS_SOUNDER(log) (CHANGE(log) && !CHANGE(leader) && ROLL(log) > ROLL(leader))
+
+/* A majority stores the leader's log. Those members are sound from then on. One that keeps its own
+   log would stop the commit, but safety does not rest on that. */
 inline commit() {
-	for (i : 0 .. N - 1) { WHEN(HAS(among, i)) disk[i] = leader END }
+	for (i : 0 .. N - 1) {
+		WHEN(KEEPS_LOG(i)) among = among & ~BIT(i) END;
+		WHEN(HAS(among, i))
+			REQUIRE(soundLogsAreKept, !isUnproven || !IS_SOUNDER(disk[i]));
+			disk[i] = leader
+		END
+	}
 	knownOld = knownOld & ~(among);
 	secretlyOld = secretlyOld & ~(among);
 	WHEN(!isUnproven && CHANGE(disk[0] & disk[1] & disk[2])) isConfirmed = true END
@@ -70,6 +85,16 @@ inline commit() {
 
 inline findBest() {
 	for (i : 0 .. N - 1) { WHEN(HAS(among, i)) best = MAX(best, disk[i]) END }
+	skip
+}
+
+/* Unlike an election, a regrouping or a recovery passes over a log that lacks another's roll. */
+inline findSoundest() {
+	findBest();
+	for (i : 0 .. N - 1) { WHEN(HAS(among, i) && ROLL(disk[i]) > ROLL(best)) best = disk[i] END }
+	for (i : 0 .. N - 1) {
+		WHEN(HAS(among, i) && ROLL(disk[i]) == ROLL(best)) best = MAX(best, disk[i]) END
+	}
 	skip
 }
 
@@ -142,7 +167,7 @@ inline resume() {
 	among = MAJORITY(n); findBest(); isUnproven = ELECTION_IS_UNPROVEN; resume(); finish() }
 
 #define RECOVER(n) d_step { !leads && HAS_SOUND_DISK(MAJORITY(n)) -> \
-	among = MAJORITY(n); findBest(); \
+	among = MAJORITY(n); findSoundest(); \
 	count = KEEPERS; findNewest(); \
 	WHEN(!IS_BEHIND(best)) isUnproven = false; resume() END; \
 	finish() }
@@ -167,7 +192,7 @@ active proctype world() {
 	FOR_ANY(PUT_BACK)
 	:: d_step { /* The members regroup. */
 		!leads && !IS_MAJORITY(knownOld, ALL) ->
-		among = ALL; findBest(); isUnproven = REGROUP_IS_UNPROVEN; resume(); finish()
+		among = ALL; findSoundest(); isUnproven = REGROUP_IS_UNPROVEN; resume(); finish()
 	}
 	FOR_RANGE(4, ELECT)
 	FOR_RANGE(4, RECOVER)

@@ -91,6 +91,9 @@ func (s Survey) Recovery() (Plan, error) {
 		if err := m.Log.Last().CheckFormat(version.MaxFormatLevel); err != nil {
 			return Plan{}, fmt.Errorf("the log of member %s %w", m.Status.Name, err)
 		}
+		if s.hasLaterRollThan(m.Log) {
+			continue
+		}
 		if best == nil || leadership.CompareLogs(m.Log, best.Log) > 0 {
 			best = m
 		}
@@ -101,6 +104,16 @@ func (s Survey) Recovery() (Plan, error) {
 	}
 	last := best.Log.Last()
 	return s.plan(last, last.Members, "the log of member "+best.Status.Name)
+}
+
+// hasLaterRollThan says whether some member's log shows that l lacks entries, whatever its term.
+func (s Survey) hasLaterRollThan(l leadership.Log) bool {
+	for _, m := range s.Members {
+		if m != nil && l.LacksRollOf(m.Log) {
+			return true
+		}
+	}
+	return false
 }
 
 // Restoration plans to start again from a backup, with these members. wallMillis is the clock of

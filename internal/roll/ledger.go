@@ -9,7 +9,7 @@ import (
 )
 
 // LedgerKey is the key of the Ledger in the log. A cluster that has no roll has no such record.
-const LedgerKey = "roll/ledger"
+const LedgerKey = leadership.LedgerKey
 
 // Ledger is the log's account of the roll.
 type Ledger struct {

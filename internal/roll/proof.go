@@ -37,9 +37,9 @@ const (
 const (
 	OutdatedProblem = "the storage nodes know of changes that the members' log has lost, as " +
 		"when the members' disks were put back"
-	OutdatedRemedy = "stop all the members, give them their newest disks back, and reboot their " +
-		"machines; or accept the loss with `meridian recover`, and then check the rules, the " +
-		"settings and the holds"
+	OutdatedRemedy = "start one member on its newest disk, and have all the others run; or " +
+		"accept the loss with `meridian recover`, and then check the rules, the settings and " +
+		"the holds"
 )
 
 // proof is a leader's inquiry into its unproven log.

@@ -24,6 +24,8 @@ func TestEachMissingRuleForResumingIsCaught(t *testing.T) {
 			unprovenGo, "if n.horizon() == nil {", "if true {"},
 		{"decisions are not compared", inSim, "TestARegroupedLog", "goes on without",
 			proofGo, "f.newest.Decisions != contents.Decisions", "false"},
+		{"a sound log is overwritten", inSim, "TestOneSoundDisk", "the sound log is lost",
+			"internal/consensus/leadership/lostrolls.go", "order < 0", "order < -1"},
 		{"half of the keepers will do", inSim, "TestHalfOfTheKeepers", "a frontend answers",
 			proofGo, "r.Judge(without(r.Counted(), silent), nil).IsConclusive",
 			"r.IsSettledBy(without(r.Counted(), silent))"},

@@ -146,11 +146,6 @@ func TestMoveReplacesWrongReplica(t *testing.T) {
 	play(t, "move-replaces-wrong-replica")
 }
 
-func TestOutdatedGroupOverwritesSoundLog(t *testing.T) {
-	knownbug.Expect(t, "outdated-group-overwrites-sound-log", "FAULT: ")
-	play(t, "outdated-group-overwrites-sound-log")
-}
-
 func TestPauseBesideLostRack(t *testing.T) {
 	knownbug.Expect(t, "pause-beside-lost-rack", "FAULT: ")
 	play(t, "pause-beside-lost-rack")

@@ -26,7 +26,13 @@ func (w *World) decide(value string) bool {
 		return false
 	}
 	index := leader.node.State().Index
-	isCovered := func() bool { return roll.Covers(leader.node.State(), index) }
+	var checked uint64 // Decoding the ledger after every event would take most of a test's time.
+	isCovered := func() bool {
+		state := leader.node.State()
+		isNew := state.Index != checked
+		checked = state.Index
+		return isNew && roll.Covers(state, index)
+	}
 	return w.RunUntil(10*time.Second, isCovered)
 }
 
