@@ -178,6 +178,8 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		Records:        map[string][]byte{},
 		RegainedPrefix: seatsPrefix,
 		RevokedPrefix:  revocation.RecordPrefix,
+		Revocation:     revocationByKeepers,
+		RemovedIn:      removedIn,
 	}
 	var silences map[rangemap.NodeID]int64
 	if err := decodeRecord(state.Records, silencesKey, &silences); err != nil {

@@ -1,18 +1,33 @@
 package roll
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
-// Node 2 has the only roll with a revocation. Node 3 adds one of its own to that roll's records.
-func TestALeaderTakesTheRevocationsOfARollThatItsRecoveryMissed(t *testing.T) {
-	l := newLeader(3)
+// newRestoredLeader leads a second generation. Its rolls' records say "removed" of node 9.
+func newRestoredLeader(nodes int) *leader {
+	l := newLeader(nodes)
 	l.fence.Generation = 2
 	l.state.Generation = 2
 	l.contents.RevokedPrefix = "revoked/"
+	l.contents.Revocation = func(string) []byte { return []byte("{}") }
+	l.contents.RemovedIn = func(rolled, _ map[string][]byte) []uint64 {
+		if rolled["removed"] == nil {
+			return nil
+		}
+		return []uint64{9}
+	}
+	return l
+}
+
+// Node 2 has the only roll with a revocation. Node 3 adds one of its own to that roll's records.
+func TestALeaderTakesTheRevocationsOfARollThatItsRecoveryMissed(t *testing.T) {
+	l := newRestoredLeader(3)
 	records := map[string][]byte{"revoked/thief": []byte("{}"), "seats/1": []byte("{}")}
 	missed := Roll{
 		Version:    Version{Fence: leadership.Fence{Generation: 1, Term: 9}},
@@ -37,5 +52,54 @@ func TestALeaderTakesTheRevocationsOfARollThatItsRecoveryMissed(t *testing.T) {
 	}
 	if l.state.Records["revoked/admin"] != nil || l.state.Records["seats/1"] != nil {
 		t.Error("the log has taken more than the signed revocations")
+	}
+}
+
+// Nodes 19 and 20 are not among the new generation's keepers.
+func TestWhoseWordALeaderTakesForAMissedRoll(t *testing.T) {
+	for name, c := range map[string]struct {
+		showing, unread      []uint64
+		isSigned, shareAName bool
+		isTaken              bool
+		unverified           int
+	}{
+		"signed":        {showing: []uint64{1}, unread: upTo(3), isSigned: true, isTaken: true},
+		"two names":     {showing: []uint64{1, 2}, unread: upTo(3), isTaken: true},
+		"former keeper": {showing: []uint64{19, 20}, unread: upTo(20), isTaken: true},
+		"one keeper":    {showing: []uint64{1}, unread: upTo(3), unverified: 1},
+		"one name":      {showing: upTo(3), unread: upTo(3), shareAName: true, unverified: 3},
+		"heard before":  {showing: upTo(3)},
+	} {
+		l := newRestoredLeader(20)
+		l.state.Records = WithUnread(l.state.Records, c.unread)
+		l.contents.Records = l.state.Records
+		records := map[string][]byte{"revoked/admin/bob": []byte("{}"), "removed": {1}}
+		missed := Roll{
+			Version:    Version{Fence: leadership.Fence{Generation: 1, Term: 9}},
+			Digest:     DigestOf(records),
+			Exclusions: Exclusions{Digest: "later"},
+		}
+		for _, id := range c.showing {
+			*l.held[id] = Holding{}.With(missed)
+			if !c.shareAName {
+				l.contents.Nodes[id-1].Holder = fmt.Sprint("s", id)
+			}
+			l.contents.Nodes[id-1].IsLeaving = id > maxKeepers
+		}
+		l.show = func(call Call, reply *Answer) {
+			if call.ShowAfter != (Version{}) && reply.Version == missed.Version {
+				reply.Records = records
+				if c.isSigned {
+					reply.Roll = &missed
+				}
+			}
+		}
+		l.run(3 * time.Second)
+		m := MissedFrom(l.state.Records[MissedKey])
+		isRevoked := l.state.Records["revoked/admin/bob"] != nil
+		if isRevoked != c.isTaken || slices.Contains(m.Removed, 9) != c.isTaken ||
+			len(m.Unverified) != c.unverified || len(m.Unread) > 0 {
+			t.Errorf("%s: revoked is %v, and the log has %+v", name, isRevoked, m)
+		}
 	}
 }

@@ -42,6 +42,10 @@ type Contents struct {
 	RegainedPrefix string
 	// RevokedPrefix begins the keys of the revocations (missed.go).
 	RevokedPrefix string
+	// Revocation makes the record of a revocation that only keepers have told of.
+	Revocation func(entry string) []byte
+	// RemovedIn lists the nodes whose removals a log must take from a missed roll's records.
+	RemovedIn func(rolled, logged map[string][]byte) []uint64
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
@@ -123,13 +127,14 @@ type Publisher struct {
 	// proof is nil unless the log was unproven when the term began.
 	proof *proof
 	// shown has the answers with earlier generations' rolls, until the next Step.
-	shown []Answer
+	shown map[uint64]Answer
 }
 
 // NewPublisher begins a term.
 func NewPublisher(fence leadership.Fence, isOnEveryMember func(index uint64) bool) *Publisher {
 	return &Publisher{
 		fence: fence, contacts: map[uint64]*contact{}, isOnEveryMember: isOnEveryMember,
+		shown: map[uint64]Answer{},
 	}
 }
 
@@ -159,7 +164,7 @@ func (p *Publisher) Step(
 	if isUnproven && !exists {
 		return withoutRoll(), nil // A leader that knew no such mark has ended the roll.
 	}
-	if missed := p.missedRevocations(state.Cluster, contents); len(missed) > 0 {
+	if missed := p.takeMissed(state, contents); len(missed) > 0 {
 		return missed, nil
 	}
 	return p.renew(now, state, contents, ledger)
@@ -197,7 +202,8 @@ func (p *Publisher) renew(
 		p.publishedBy = 0
 		return ledger.publishing(next, state), nil
 	}
-	return nil, p.calls(now, contents, ledger, isOwn)
+	unread := MissedFrom(state.Records[MissedKey]).returned(contents)
+	return nil, p.calls(now, contents, ledger, isOwn, unread)
 }
 
 func isForeign(n Node) bool { return n.IsForeign && !n.IsGone }
@@ -314,13 +320,14 @@ func (p *Publisher) isOutdated(last, next Roll, state leadership.State) bool {
 }
 
 // calls offers the latest roll to the keepers that lack it, and asks the hopefuls whether they run.
+// It also asks the unread nodes what they hold.
 func (p *Publisher) calls(
-	now time.Duration, contents Contents, ledger Ledger, isOwn bool,
+	now time.Duration, contents Contents, ledger Ledger, isOwn bool, unread []uint64,
 ) (calls []Call) {
 	latest := ledger.Latest
 	counted := latest.Counted()
 	p.review(now, contents, counted)
-	for _, id := range sortedSet(slices.Concat(counted, p.hopefuls)) {
+	for _, id := range sortedSet(slices.Concat(counted, p.hopefuls, unread)) {
 		node, known := contents.node(id)
 		call := Call{Node: node}
 		c := p.contact(id)
@@ -386,7 +393,7 @@ func (p *Publisher) Answered(now time.Duration, node uint64, answer *Answer) {
 	}
 	if c.isShowing {
 		c.hasShown = true
-		p.shown = append(p.shown, *answer)
+		p.shown[node] = *answer
 	}
 	c.hasAnswered = true
 	holding := answer.Holding

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -60,6 +61,8 @@ type Census struct {
 	Refused map[rangemap.NodeID]string `json:"refused,omitempty"`
 	// Banned has the nodes that some other says a rebuild gave up, though the log does not.
 	Banned []Ban `json:"banned,omitempty"`
+	// Unverified has the revocations and removals that only one keeper's old roll tells of.
+	Unverified map[uint64]roll.Excluded `json:"unverified,omitempty"`
 	// GCHeld says why old versions have not been collected for a while, or is empty.
 	GCHeld string `json:"gc_held,omitempty"`
 	// GCOverdue is how long ago the lifetime ended for the oldest versions that are still kept.
@@ -147,6 +150,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
 	c.Banned = bansOf(records)
+	c.Unverified = leader.Missed().Unverified
 	c.GCHeld = DescribeGCHold(leader.GCHold())
 	c.GCOverdue = leader.GCOverdue()
 	c.RefusedGateway = leader.RefusedGateway()

@@ -1,6 +1,10 @@
 package health
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
@@ -60,4 +64,21 @@ func logOutdated(o *Overview, _ time.Time) string {
 		return ""
 	}
 	return "timestamps have stopped, because " + roll.OutdatedProblem
+}
+
+// exclusionsUnverified speaks of one keeper at a time, since they usually all say the same.
+func exclusionsUnverified(o *Overview, _ time.Time) string {
+	if o.Census == nil || len(o.Census.Unverified) == 0 {
+		return ""
+	}
+	keeper := slices.Min(slices.Collect(maps.Keys(o.Census.Unverified)))
+	var claims []string
+	for _, entry := range o.Census.Unverified[keeper].Revoked {
+		claims = append(claims, fmt.Sprintf("%q was revoked", entry)) // The node may lie.
+	}
+	for _, id := range o.Census.Unverified[keeper].Removed {
+		claims = append(claims, fmt.Sprintf("node %d was removed", id))
+	}
+	return fmt.Sprintf("node %d has shown a roll from before a recovery, whose signer is no "+
+		"longer trusted, and which says that %s", keeper, strings.Join(claims, ", and "))
 }
