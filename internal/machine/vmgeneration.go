@@ -8,11 +8,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/logqueue"
 )
 
 // A virtual machine that is put back from a snapshot of its memory has its rollback markers put
@@ -100,8 +103,15 @@ func mapVMGeneration(path string) (*atomic.Uint64, error) {
 // changed since. It costs one load from memory.
 func (m *Machine) ExitIfPutBack() {
 	if g := m.generation; g.counter != nil && g.counter.Load() != g.first {
-		fmt.Fprintln(os.Stderr, "this machine has been put back from a snapshot, so this process "+
-			"may have forgotten what it promised: start it again, and it rejoins as after a reboot")
-		os.Exit(1)
+		exitAsPutBack()
 	}
 }
+
+// exitAsPutBack never returns to any caller, and ends the process even if its log is blocked.
+var exitAsPutBack = sync.OnceFunc(func() {
+	fmt.Fprintln(logqueue.Stderr, "this machine has been put back from a snapshot, so this "+
+		"process may have forgotten what it promised: start it again, and it rejoins as after a "+
+		"reboot")
+	logqueue.Stderr.FlushBeforeExit()
+	os.Exit(1)
+})

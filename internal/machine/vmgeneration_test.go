@@ -1,11 +1,17 @@
 package machine
 
 import (
+	"context"
 	"encoding/binary"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func vmClockPage(flags, generation uint64) []byte {
@@ -58,5 +64,36 @@ func TestANamedDeviceWithoutAGenerationIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "MERIDIAN_VMCLOCK") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// The test runs itself again, with a full pipe for its standard error.
+func TestAProcessThatWasPutBackExitsThoughItsLogIsBlocked(t *testing.T) {
+	const isChild = "MERIDIAN_TEST_PUT_BACK"
+	if os.Getenv(isChild) != "" {
+		m := &Machine{generation: vmGeneration{counter: new(atomic.Uint64), first: 1}}
+		m.ExitIfPutBack()
+		return
+	}
+	unread, log, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unread.Close()
+	defer log.Close()
+	size, err := unix.FcntlInt(log.Fd(), unix.F_GETPIPE_SZ, 0)
+	if err == nil {
+		_, err = log.Write(make([]byte, size))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), isChild+"=1")
+	child.Stderr = log
+	if err := child.Run(); child.ProcessState.ExitCode() != 1 {
+		t.Errorf("the process ends with %v", err)
 	}
 }
