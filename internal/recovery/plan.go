@@ -430,7 +430,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
 func (p *Plan) weighClocks(walls []int64, call rollCall) int64 {
 	p.Clocks = len(walls)
 	agreed := agreedMillis(walls)
-	if call.IsConclusive {
+	if call.boundsTime() {
 		// The horizon keeps the order, and a time that is too late could never be taken back.
 		agreed = reachedMillis(walls)
 	}

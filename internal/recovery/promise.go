@@ -71,6 +71,14 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 			return Plan{}, fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
 		}
 	}
+	// One that only this survey has found would otherwise count for a promise that it has not made.
+	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
+		m := s.Members[addr]
+		isNew := survives(m, cluster) && !survives(earlier.Members[addr], cluster)
+		if isNew && (m.Status.Generation < generation || !m.Stored) {
+			return Plan{}, fmt.Errorf("member %s %w", m.Status.Name, ErrNotPromised)
+		}
+	}
 	s.promised = generation
 	s.beforePromise = earlier.Members
 	plan, err := s.Recovery()
@@ -103,6 +111,10 @@ func (s Survey) checkPromises(c rollCall, knownGeneration uint64) error {
 			}
 		}
 		return fmt.Errorf("%w%s", leadership.ErrOvertaken, s.ifItLies(claimants...))
+	case len(c.unpromised) > 0 && s.failedCalls[c.unpromised[0]] != nil:
+		addr := c.unpromised[0]
+		return fmt.Errorf("the storage node at %s %w (%v)%s",
+			addr, ErrNotPromised, s.failedCalls[addr], s.ifItLies(addr))
 	case len(c.unpromised) > 0:
 		return fmt.Errorf("the storage node at %s %w%s",
 			c.unpromised[0], ErrNotPromised, s.ifItLies(c.unpromised[0]))
@@ -127,8 +139,9 @@ func (s Survey) AwaitPromises(
 ) (Plan, error) {
 	var pending error
 	for latest := s; ; time.Sleep(promisePollEvery) {
-		latest.callOnKeepers(ctx, dialer, first)
+		failures := latest.callOnKeepers(ctx, dialer, first)
 		latest = s.AskAgain(ctx, dialer)
+		latest.failedCalls = failures
 		if ctx.Err() != nil {
 			return Plan{}, cmp.Or(pending, ctx.Err())
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -393,15 +394,18 @@ func texts(ids []uint64) (all []string) {
 
 // callOnKeepers asks the storage nodes that have answered to promise a plan's generation, if the
 // cluster keeps a roll. Any of them may be a keeper by now. A later survey shows who has promised.
-func (s Survey) callOnKeepers(ctx context.Context, dialer port.Dialer, p Plan) {
+// It returns why calls have failed, by address.
+func (s Survey) callOnKeepers(ctx context.Context, dialer port.Dialer, p Plan) map[string]error {
 	if !p.HasRoll {
-		return
+		return nil
 	}
 	dialer.Expect = []trust.Role{trust.Store}
 	transport := dialer.HTTP()
 	transport.DisableKeepAlives = true
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	failures := map[string]error{}
+	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentAsks)
 	for addr, n := range s.Nodes {
@@ -415,8 +419,12 @@ func (s Survey) callOnKeepers(ctx context.Context, dialer port.Dialer, p Plan) {
 		promise.Addressee = pdext.Addressee{Cluster: p.Cluster, Node: n.Node}
 		calls.Go(func() error {
 			_, err := rollpush.Put(ctx, transport, addr+pdext.PromisePath, "", promise)
-			return err
+			mu.Lock()
+			defer mu.Unlock()
+			failures[addr] = err
+			return nil
 		})
 	}
-	_ = calls.Wait() // The survey that follows shows who has failed.
+	_ = calls.Wait() // None of the calls returns an error.
+	return failures
 }

@@ -58,6 +58,8 @@ type Survey struct {
 	promised  uint64
 	// beforePromise is what the members answered before they made that promise.
 	beforePromise map[string]*leadership.RecoveryInfo
+	// failedCalls says, by address, why a keeper did not make it when it was last asked.
+	failedCalls map[string]error
 }
 
 // Orders is what the operator has said about whom to believe.

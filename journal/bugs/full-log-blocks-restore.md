@@ -1,6 +1,6 @@
 # full-log-blocks-restore: one storage node's full log stops `restore`, which hides the reason and speaks of theft
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes of the audit log, by a model.
 
@@ -9,8 +9,10 @@
 **How it showed.** `status` said HEALTHY beforehand. `restore` exited 1: the node "has yet to promise the new generation ... only if you know it to be false,
 as after a theft, add --ignore-store". The node's own log cannot say why either. 2 of 2 runs. The control passed, and 92fad4cc restores beside the full log.
 
-**Cause.** `handler` in internal/store/rollkeeper/keeper.go answers 409 if it cannot audit an admin's request for a promise. `restore` does not show that answer. By reading.
+**Cause.** A keeper refuses an admin's request for a promise if it cannot audit it. `restore` threw that answer away.
 
-**A fix, not yet tried.** Print the keeper's reason; the script passes then. Better, also have `status` warn of any server whose log cannot be written.
+**Fix.** `restore` and `recover` print why the call failed, which here names the log and the remedy.
 
-**Test.** `TestFullLogBlocksRestore`, which is marked as expected to fail.
+**Cost.** The restore still waits until that log has room. A promise can stop a running group, so it must not be made unaudited.
+
+**Test.** `TestARestoreSaysWhyAKeeperHasNotPromised` in `internal/recovery`.
