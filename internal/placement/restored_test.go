@@ -1,15 +1,21 @@
 package placement_test
 
 import (
+	"encoding/json"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // restore has the member lead a generation that begins from a backup and the latest roll.
@@ -78,4 +84,28 @@ func TestANodeThatOnlyTheRollNamesIsNotTakenForTiKV(t *testing.T) {
 	want(t, "client-go is refused", refuses, true)
 	clone := &metapb.Store{Id: 7, Address: "node-elsewhere:1"}
 	want(t, "a copy is refused while the node runs", a.startAtItsAddress(clone) != nil, true)
+}
+
+func TestANodeWhoseRemovalARestoreHasMissedIsRemovedAgain(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newGroup(t).members[0]
+	contents, err := new(placement.RollReader).Read(leadership.State{Records: a.Records("")})
+	labtest.Must(t, err)
+	rolled := maps.Clone(contents.Records)
+	rolled[registry.Key(4)] = []byte(`{"id":4,"lost":true}`)
+	missed, err := json.Marshal(roll.Missed{Removed: contents.RemovedIn(rolled, contents.Records)})
+	labtest.Must(t, err)
+	labtest.Must(t, a.Term().Commit(a.ctx, map[string][]byte{roll.MissedKey: missed}))
+	a.clock.sleep(3 * time.Second)
+	for id, isServing := range map[rangemap.NodeID]bool{4: false, 5: true} {
+		node, err := a.leader().Node(a.ctx, id)
+		labtest.Must(t, err)
+		want(t, "the node serves", node.State == rangemap.Serving, isServing)
+	}
+	want(t, "it can be undrained", a.leader().Undrain(a.ctx, 4) == nil, false)
+
+	rolled[registry.UnknownBelowKey] = []byte("9")
+	want(t, "a forgotten rebuild's losses", len(contents.RemovedIn(rolled, contents.Records)), 0)
 }

@@ -102,10 +102,7 @@ func (p *Publisher) takeMissed(state leadership.State, contents Contents) map[st
 		isUnread := slices.Contains(m.Unread, keeper)
 		excluded := contents.excludedBy(answer.Records)
 		if isSigned {
-			for _, entry := range excluded.Revoked {
-				key := contents.RevokedPrefix + entry
-				commit[key] = answer.Records[key]
-			}
+			maps.Copy(commit, contents.lackedRevocations(answer.Records))
 		}
 		if isUnread && isSigned {
 			m.Removed = append(m.Removed, excluded.Removed...)
@@ -179,12 +176,21 @@ func (e Excluded) bounded() Excluded {
 // excludedBy returns what a roll's records exclude, and the log does not.
 func (c Contents) excludedBy(rolled map[string][]byte) Excluded {
 	e := Excluded{Removed: c.RemovedIn(rolled, c.Records)}
-	for _, key := range slices.Sorted(maps.Keys(rolled)) {
-		if entry, isRevocation := strings.CutPrefix(key, c.RevokedPrefix); isRevocation {
-			e.Revoked = append(e.Revoked, entry)
-		}
+	for _, key := range slices.Sorted(maps.Keys(c.lackedRevocations(rolled))) {
+		e.Revoked = append(e.Revoked, strings.TrimPrefix(key, c.RevokedPrefix))
 	}
 	return c.lacking(e)
+}
+
+// lackedRevocations returns those of a roll's records that are revocations, and not in the log.
+func (c Contents) lackedRevocations(rolled map[string][]byte) map[string][]byte {
+	lacked := map[string][]byte{}
+	for key, record := range rolled {
+		if strings.HasPrefix(key, c.RevokedPrefix) && c.Records[key] == nil {
+			lacked[key] = record
+		}
+	}
+	return lacked
 }
 
 // lacking reuses the lists of e.

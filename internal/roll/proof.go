@@ -45,6 +45,8 @@ const (
 // proof is a leader's inquiry into its unproven log.
 type proof struct {
 	beganAt time.Duration
+	// decisions is the log's digest at that time. An operator may remove a keeper meanwhile.
+	decisions string
 	// known is the version up to which a keeper's roll is no news. That goes for all of earlier
 	// generations, which the recovery has weighed.
 	known Version
@@ -104,6 +106,7 @@ func (p *Publisher) prove(
 ) (commit map[string][]byte, calls []Call) {
 	if p.proof == nil {
 		p.proof = newProof(now, state.Generation, ledger)
+		p.proof.decisions = contents.Decisions
 	}
 	f := p.proof
 	f.floors = nil
@@ -112,11 +115,12 @@ func (p *Publisher) prove(
 		return nil, nil // A recovery has replaced this group.
 	}
 	hasLostRolls := ledger.Latest.Version.Before(f.newest.Version)
-	if hasLostRolls && f.newest.Decisions != contents.Decisions {
-		if mark.IsOutdated {
-			return nil, nil
-		}
-		mark.IsOutdated = true
+	isUnmatched := hasLostRolls && mark.Matched != f.newest.Position
+	if mark.IsOutdated || (isUnmatched && f.newest.Decisions != f.decisions) {
+		return p.awaitOperator(now, contents, mark)
+	}
+	if isUnmatched {
+		mark.Matched = f.newest.Position
 		return map[string][]byte{leadership.UnprovenKey: encode(mark)}, nil
 	}
 	calls, hasHeardEnough := p.askKeepers(now, contents)
@@ -135,6 +139,23 @@ func (p *Publisher) prove(
 		ledger = Ledger{Latest: f.newest, IsInherited: true}
 	}
 	return p.renew(now, state, contents, ledger)
+}
+
+// awaitOperator is prove for an outdated log. That takes back the revocations which it has lost,
+// since its members still obey admins, and it goes on asking the keepers for later ones.
+func (p *Publisher) awaitOperator(
+	now time.Duration, contents Contents, mark leadership.Unproven,
+) (commit map[string][]byte, calls []Call) {
+	commit = contents.lackedRevocations(p.proof.records)
+	if !mark.IsOutdated {
+		mark.IsOutdated = true
+		commit[leadership.UnprovenKey] = encode(mark)
+	}
+	if len(commit) > 0 {
+		return commit, nil
+	}
+	calls, _ = p.askKeepers(now, contents)
+	return nil, calls
 }
 
 // regain returns the records that the log must take back from the newest roll.
@@ -185,7 +206,7 @@ func (p *Publisher) lackingFloors(
 	f := p.proof
 	floors := leadership.Floors{FromMillis: f.newest.HorizonMillis - oracle.WindowMillis}
 	leastMillis := floors.FromMillis
-	millis, isKnown := p.keepersTime()
+	millis, isKnown := p.keepersTime(hasLostRolls || hasLostTime)
 	if isKnown && millis < leastMillis && !(hasLostRolls && hasLostTime) {
 		floors.FromMillis = millis
 		leastMillis = millis - skewMillis
@@ -201,9 +222,12 @@ func (p *Publisher) lackingFloors(
 
 // keepersTime is the median of the keepers' times when the proof began. Each has two clocks: its
 // wall clock, and how long it has held the newest roll. The later one counts.
-func (p *Publisher) keepersTime() (millis int64, isKnown bool) {
+//
+// Of two wall clocks in the middle, the later counts only if the members' own time is suspect. One
+// fast clock beside a dead keeper would otherwise stop timestamps after every pause.
+func (p *Publisher) keepersTime(isOwnSuspect bool) (millis int64, isKnown bool) {
 	f := p.proof
-	var times []int64
+	var times, keptTimes []int64
 	for id, said := range f.heard {
 		keptMillis := f.newest.ClockMillis
 		if said.version == f.newest.Version {
@@ -211,12 +235,17 @@ func (p *Publisher) keepersTime() (millis int64, isKnown bool) {
 		}
 		wallMillis := f.beganAt.Milliseconds() + p.contact(id).wallOffsetMillis
 		times = append(times, max(keptMillis, wallMillis))
+		keptTimes = append(keptTimes, keptMillis)
 	}
 	if len(times) == 0 {
 		return 0, false
 	}
 	slices.Sort(times)
-	return times[len(times)/2], true
+	if isOwnSuspect {
+		return times[len(times)/2], true
+	}
+	slices.Sort(keptTimes)
+	return max(times[(len(times)-1)/2], keptTimes[len(times)/2]), true
 }
 
 // publishedBy is a moment by which the newest roll existed, as all its holders agree.

@@ -48,6 +48,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [memory-rolled-back](memory-rolled-back.md): a member that is put back with its memory loses commits, and time goes back.
 - [only-voter-copied](only-voter-copied.md): two copies of an only voter both lead.
 - [only-voter-old-disk](only-voter-old-disk.md): an only voter on an old disk regroups with empty learners.
+- [outdated-log-obeys-revoked](outdated-log-obeys-revoked.md): an outdated log went without a revocation that the keepers had shown it.
 - [outgrown-peers](outgrown-peers.md): a founder on an old disk leads a second group.
 - [overwritten-roll](overwritten-roll.md): members on old disks replaced the keepers' roll.
 - [pause-hides-rollback](pause-hides-rollback.md): two kinds of pause hid a member that was put back.
@@ -62,6 +63,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [reboot-beside-full-disk](reboot-beside-full-disk.md): a reboot beside a member with a full disk stops the group until an operator acts.
 - [regroup-beside-cut-link](regroup-beside-cut-link.md): after a power cut, one cut link keeps three running members from electing a leader.
 - [regroup-ignores-later-roll](regroup-ignores-later-roll.md): members regrouped on a log that the keepers knew to be old, and lost a confirmed hold.
+- [removal-during-proof](removal-during-proof.md): `node remove` made a log that had lost only renewals pass for outdated.
 - [restart-hides-terms](restart-hides-terms.md): a member that is put back with its memory, and then restarted, lets a fence repeat.
 - [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
 - [stale-majority-recovers-itself](stale-majority-recovers-itself.md): two members that knew their disks to be stale recovered by themselves, and lost a hold.
@@ -76,6 +78,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [first-node-after-restore](first-node-after-restore.md): the first storage node cannot join a restored cluster.
 - [forgotten-dead-node](forgotten-dead-node.md): one dead node that a restore forgot stops all its ranges.
 - [full-log-blocks-restore](full-log-blocks-restore.md): one storage node's full log stops `restore`, which hides the reason and speaks of theft.
+- [guessed-floor-takes-slow-clock](guessed-floor-takes-slow-clock.md): beside a roll that bounds no time, a plan believed the slower half of the clocks.
 - [hasty-recovery](hasty-recovery.md): a recovery ended a regrouping that was under way, and was not finished.
 - [id-beyond-horizon](id-beyond-horizon.md): a restore could give a new node's ID again.
 - [ids-outrun-their-floor](ids-outrun-their-floor.md): large splits took IDs faster than their floor grew.
@@ -134,6 +137,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [unmounted-newcomer](unmounted-newcomer.md): after a restore, an empty node kept a newer node from its own address.
 - [unmounted-witness](unmounted-witness.md): an empty node in a witness's place let a rebuilt range serve old data.
 - [unnamed-nodes-return](unnamed-nodes-return.md): nodes that a rebuild gave up without naming them return after a restore.
+- [unpromised-survivor](unpromised-survivor.md): a member that only a recovery's second survey found counted as a survivor without a promise.
 - [unstarted-member-blocks-recovery](unstarted-member-blocks-recovery.md): a member that was added and never started keeps the group from recovering by itself.
 - [vacated-route](vacated-route.md): a healthy range never gets its route back after `recover`.
 

@@ -1,6 +1,6 @@
 # fast-keeper-stalls-timestamps: one storage node's fast clock turns a pause of 3 s into half a minute without timestamps
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes of recovery, by a model.
 
@@ -8,10 +8,11 @@
 
 **How it showed.** No timestamp for 31 s. The control and 92fad4cc need 1 s. 2 of 2 runs; control passed.
 
-**Cause.** `keepersTime` (roll/proof.go) takes `times[len(times)/2]`, which of two answers is the later. `lackingFloors` then waits for the horizon. The journal admits that wait only if the members are behind most keepers.
+**Cause.** `keepersTime` (roll/proof.go) took the later of two keepers' wall clocks, and the leader then waited for the horizon. That came with [asking the keepers](put-back-beside-restart.md).
 
-**A fix, not yet tried.** Go by the keepers' wall clocks only if no member has kept the time (`HasLostTime`), or if over half of those heard agree. The time for which they have held the roll needs no wall clock.
+**Fix.** If a member has kept the time, and the log has lost no roll, a wall clock counts only as far as over half of those heard have got. The time for which keepers have held the roll counts as before.
+Always taking the earlier clock was rejected, since one slow clock could then hide a rollback.
 
-It is a cost of [asking the keepers](put-back-beside-restart.md). Taking the earlier of two clocks was considered, and not done: one slow clock could then hide a rollback.
+**Cost.** After a cold start, the later of two clocks still counts, and can cost up to 40 s. Nothing tells that from two members that were put back beside a slow keeper.
 
-**Test.** `TestFastKeeperStallsTimestamps`, which is marked as expected to fail.
+**Test.** `TestOneFastKeeperOfTwoDoesNotProlongAPause` in `groupsim`.

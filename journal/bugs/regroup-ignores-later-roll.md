@@ -19,6 +19,6 @@ Each roll has a digest of the log's decisions. If a later roll has another diges
 
 **Cost.** After a power cut, or an election among voters in doubt, timestamps wait for two calls to the keepers and two commits, and for 200 ms more beside a silent keeper.
 They need over half of the keepers, where half used to do. With an even number, of which exactly half are lost, that takes a `node remove`. A member with a sound disk that returns to a group which waits
-still gives up its log, so a backup must be taken from it first.
+still gave up its log, until [a second fix](outdated-group-overwrites-sound-log.md).
 
 **Tests.** `TestARegroupedLogThatLacksADecisionWaitsForAnOperator`, the other scenes in `groupsim/resume_test.go`, `TestResumeStorms`, their mutants, and `spec/resume.pml`.

@@ -14,8 +14,7 @@ running again, the revoked admin paused the cluster.
 revocations that its log lacks (`internal/roll/missed.go`). The plan says what silent keepers may hide. Keepers could
 instead refuse the new roll, but one whose own was signed by an expired certificate would then refuse for ever.
 
-**What is left.** A removal that only those keepers know of is not taken back, since that node may have served in the
-new generation by then. A keeper of an earlier release does not show its roll.
+**What is left.** [Removals](restore-beside-off-keepers-forgets-removal.md) took a second fix. A keeper of an earlier release does not show its roll.
 
 **Cost.** One more call to each such keeper.
 

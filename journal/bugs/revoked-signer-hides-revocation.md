@@ -1,6 +1,6 @@
 # revoked-signer-hides-revocation: revoking the lost members' certificates after a restore erases a revocation that every keeper holds
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes of recovery, by a model.
 
@@ -8,8 +8,11 @@
 
 **How it showed.** `status` says HEALTHY, and the revoked admin pauses the cluster. 2 of 2 runs; control passed.
 
-**Cause.** `Pusher.openRoll` cannot verify a roll whose signer is now revoked. `Publisher.Answered` sets `hasShown` all the same, and `missedRevocations` skips it without a word, so the only copies are replaced. By reading, an expired signer or a changed authority does the same.
+**Cause.** The leader could not verify a roll whose signer was now revoked. It skipped it without a word, and replaced the only copies. An expired signer or a changed authority takes the same path.
 
-**A fix, not yet tried.** Keep what such a roll lists, and have `status` name the revocations that could not be verified, so that the operator can repeat them. Believing a revoked signer outright would let a thief revoke the admins.
+**Fix.** Such a roll counts as its keeper's word, and the log keeps that before the roll is replaced. A revocation or a removal is taken back once keepers of two names have told of it, which is a recovery's rule too.
+Until then `status` names it, under `exclusions-unverified`. Only keepers that a recovery did not hear have such a word, and only once. Believing a revoked signer outright would let a thief revoke the admins.
 
-**Test.** `TestRevokedSignerHidesRevocation`, which is marked as expected to fail.
+**Cost.** If all storage nodes share one certificate, the operator must repeat the revocation. Two stolen certificates of such keepers can invent one.
+
+**Test.** `TestWhoseWordALeaderTakesForAMissedRoll` in `internal/roll`.

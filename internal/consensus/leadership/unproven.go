@@ -20,6 +20,8 @@ type Unproven struct {
 	HasLostTime bool `json:"has_lost_time,omitempty"`
 	// IsOutdated says that the keepers have shown a change which the log lacks.
 	IsOutdated bool `json:"is_outdated,omitempty"`
+	// Matched is the position of a roll that the log has lost, and that had no other decisions.
+	Matched Position `json:"matched,omitzero"`
 }
 
 // UnprovenIn returns false if a log's records have no mark.

@@ -56,16 +56,6 @@ func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
 	play(t, "drain-stalls-beside-zone-in-maintenance")
 }
 
-func TestFastKeeperStallsTimestamps(t *testing.T) {
-	knownbug.Expect(t, "fast-keeper-stalls-timestamps", "FAULT: ")
-	play(t, "fast-keeper-stalls-timestamps")
-}
-
-func TestFullLogBlocksRestore(t *testing.T) {
-	knownbug.Expect(t, "full-log-blocks-restore", "FAULT: ")
-	play(t, "full-log-blocks-restore")
-}
-
 func TestGCCallEndsTransactionAtSafePoint(t *testing.T) {
 	knownbug.Expect(t, "gc-call-ends-transaction-at-safe-point", "FAULT: ")
 	play(t, "gc-call-ends-transaction-at-safe-point")
@@ -156,11 +146,6 @@ func TestPauseDropsVoters(t *testing.T) {
 	play(t, "pause-drops-voters")
 }
 
-func TestPutBackNeverExits(t *testing.T) {
-	knownbug.Expect(t, "put-back-never-exits", "FAULT: ")
-	play(t, "put-back-never-exits")
-}
-
 func TestQuietGatewayStaysAbroad(t *testing.T) {
 	knownbug.Expect(t, "quiet-gateway-stays-abroad", "FAULT: ")
 	play(t, "quiet-gateway-stays-abroad")
@@ -184,16 +169,6 @@ func TestRebuildBesideCutLink(t *testing.T) {
 func TestRenewalByWrongAuthority(t *testing.T) {
 	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
 	play(t, "renewal-by-wrong-authority")
-}
-
-func TestRestoreBesideOffKeepersForgetsRemoval(t *testing.T) {
-	knownbug.Expect(t, "restore-beside-off-keepers-forgets-removal", "FAULT: ")
-	play(t, "restore-beside-off-keepers-forgets-removal")
-}
-
-func TestRevokedSignerHidesRevocation(t *testing.T) {
-	knownbug.Expect(t, "revoked-signer-hides-revocation", "FAULT: ")
-	play(t, "revoked-signer-hides-revocation")
 }
 
 func TestSafeZoneHoldsMostKeepers(t *testing.T) {

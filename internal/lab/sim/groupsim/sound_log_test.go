@@ -8,26 +8,34 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
-// putAllBack runs the group on disks from before a decision, and returns the newest disks.
-func (s scene) putAllBack(areKeepersDown bool) map[*Member]leadership.Log {
+func (s scene) saveDisks() map[*Member]leadership.Log {
 	disks := map[*Member]leadership.Log{}
 	for _, m := range s.Members {
 		disks[m] = m.SaveDisk()
 	}
+	return disks
+}
+
+func (s scene) powerCutOnto(disks map[*Member]leadership.Log) {
+	for _, m := range s.Members {
+		m.PutBackDisk(disks[m])
+	}
+	s.allowLostEntries()
+	s.powerCut(s.Members...)
+}
+
+// putAllBack runs the group on disks from before a decision, and returns the newest disks.
+func (s scene) putAllBack(areKeepersDown bool) map[*Member]leadership.Log {
+	old := s.saveDisks()
 	if !s.decide("kept") {
 		s.t.Fatal("no roll covers the decision")
 	}
 	s.Run(100 * time.Millisecond)
-	for _, m := range s.Members {
-		old := disks[m]
-		disks[m] = m.SaveDisk()
-		m.PutBackDisk(old)
-	}
-	s.allowLostEntries()
+	newest := s.saveDisks()
 	setDown(areKeepersDown, s.keepers...)
-	s.powerCut(s.Members...)
-	s.Run(5 * time.Second)
-	return disks
+	s.powerCutOnto(old)
+	s.Run(3 * time.Second)
+	return newest
 }
 
 func (s scene) mustServeWithDecision() {
