@@ -260,7 +260,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - No storm of rollbacks changes the members.
 - On a crowded machine, `TestLookupsOfLongKeysLoseNoRange` failed once: 14 s after a node's death, the others' notaries still had it and not the spare, and a second death then paused a node for 25 s.
 - At one commit, a strained seed of the storage simulator used up its 2 GiB. It was making progress.
-- [Four corners](runs/second-reading-of-doubt.md#not-settled) of a rollback beside a pause have only been read.
+- By reading, a victim of a rollback whose monotonic clock then gains 0.5 s in [steps of under 0.2 s](runs/second-reading-of-doubt.md#the-corners-tried) could still support a deposed leader.
 - `TestASlowTransactionGetsItsTurn` failed twice in about 1,200 scenes on a crowded machine. In the one log that was kept, a rival found the test's context ended, so the test's own goroutine
   had probably panicked. The test no longer hides such a panic, and then passed about 8,000 scenes. The cause is unknown.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.

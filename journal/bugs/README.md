@@ -43,6 +43,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [boot-dir-on-disk](boot-dir-on-disk.md): a rollback marker that was put back with its disk verified that disk.
 - [boot-dir-put-back](boot-dir-put-back.md): a boot directory on the data's volume verified an old disk.
+- [late-answer-hides-rollback](late-answer-hides-rollback.md): a late message made a member that was put back support a deposed leader.
 - [leader-put-back-quickly](leader-put-back-quickly.md): a leader that is put back within a second gives old timestamps.
 - [members-rolled-back](members-rolled-back.md): members that are all put back to one snapshot repeat IDs, and are not obeyed.
 - [memory-rolled-back](memory-rolled-back.md): a member that is put back with its memory loses commits, and time goes back.

@@ -12,6 +12,6 @@ The leader waits until that time has come, so a keeper's wrong date moves no tim
 
 **Cost.** Up to 40 s without timestamps after such a rollback, or after a cold start at which the members' clocks are behind most keepers'.
 
-**Not covered.** The corners in [the second reading](../runs/second-reading-of-doubt.md) in which no member doubts the victim. No floor is taken there, so no keeper is asked.
+**Not covered.** The corners in [the second reading](../runs/second-reading-of-doubt.md) in which no member doubts the victim. No floor is taken there, so no keeper is asked. One of them [was a bug](late-answer-hides-rollback.md).
 
 **Test.** `TestAMemberThatIsPutBackBesideARestartedPeerKeepsTheOrder`, with two mutants.

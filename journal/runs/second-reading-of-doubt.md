@@ -15,7 +15,7 @@ No failure was traced to `prolongSupport`. It is not in the model because the mo
 What the model does assume is that every member but the victim tells the right time. That was false after a pause, with or without prolonging.
 Prolonging cannot begin support, and a pause now ends it. `TestWhatProlongsSupport` checks its four conditions, and catches five mutants.
 
-## Not settled
+## Corners that were only read
 
 - A victim that is put back with its clock set partly forward, and then restarts at once, is judged by the running time on its disk. That now leaves the recent pause out, but has no test.
 - A leader whose clock is disputed now goes on waiting for the wall clocks. That has no mutant.
@@ -30,3 +30,16 @@ which now adds its round trip, and the witness's last offset is at most 0.5 s to
 
 - The 50 ms for drift cover 3% over the longest gap, although a contact follows a rate that is wrong by 12%.
 - Of several naps only the longest counts. So a victim whose clock is set forward in two steps, and which is not heard between them, is caught only if the witness has heard nothing for 1.5 s.
+
+## The corners, tried
+
+`TestCornerStorms` later gave each of these a quarter of its seeds. After the fix, none of 3,000 failed.
+
+| corner | before the fix, in about 175 seeds |
+|---|---|
+| The victim restarts at once | No violation. |
+| A member starts behind a link of up to 0.5 s | No violation. |
+| Messages are late by the length of the rollback | [Five sent timestamps back](../bugs/late-answer-hides-rollback.md). |
+| The clock is set forward in two to four steps | No violation. But a unit test showed that the contact outlasted it, which is fixed too. |
+
+The disputed leader's wait still has no mutant. Steps of under 0.2 s look like a fast clock, and were not tried.

@@ -1,6 +1,9 @@
 package leadership
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file finds out whether a peer can have been put back with its memory, and doubt.go acts on
 // that. A process tells how long it has run: its monotonic clock, less its long pauses. Two running
@@ -42,6 +45,8 @@ type contact struct {
 	// pauses are the sums of the two processes' long pauses. A new one ends the contact outright,
 	// since it could cancel out a rollback of the other process.
 	pauses [2]time.Duration
+	// ownNaps and peersNaps were the sums of their naps at the last measurement.
+	ownNaps, peersNaps time.Duration
 }
 
 // nap is a pause that is too short to end a contact. It may still be one part of a rollback, after
@@ -56,6 +61,32 @@ func (n *Node) napped() time.Duration {
 	return n.nap.length
 }
 
+// sendings are the moments at which this process has lately sent messages, in order.
+//
+// After a rollback, answers to what it has forgotten may still be on their way. Once its clock has
+// passed their echoes they would seem prompt, and tell it an old time. But the clock counts
+// nanoseconds, so such an echo is not among these moments.
+type sendings []time.Duration
+
+// sendingsKept is well over the time for which an answer gives support, or belongs to a contact.
+const sendingsKept = 2 * youngestSnapshot
+
+func (s sendings) with(now time.Duration) sendings {
+	for len(s) > 1 && now-s[1] > sendingsKept {
+		s = s[1:]
+	}
+	if len(s) > 0 && s[len(s)-1] == now {
+		return s
+	}
+	return append(s, now)
+}
+
+// excludes says whether the process is known to have sent nothing at a moment.
+func (s sendings) excludes(moment time.Duration) bool {
+	i, found := slices.BinarySearch(s, moment)
+	return i > 0 && !found
+}
+
 func (n *Node) ran() time.Duration { return n.Now - n.paused }
 
 func (n *Node) isInContact(p *peer) bool {
@@ -63,13 +94,18 @@ func (n *Node) isInContact(p *peer) bool {
 }
 
 // followContact takes a message that answers this process. It returns false if the message is too
-// late to belong to the contact, or to begin another.
+// late to belong to the contact, or to begin another, or if it answers a forgotten message.
 func (n *Node) followContact(p *peer, m Message) bool {
+	if n.sendings.excludes(m.Echo) {
+		return false
+	}
 	c := &p.contact
 	roundTrip := (n.Now - m.Echo - m.EchoAge).Abs()
 	offset := m.Sent - m.Paused - n.ran()
 	pauses := [2]time.Duration{n.paused, m.Paused}
-	forgettable := max(n.napped()+offset+roundTrip-c.offset, m.Napped+c.offset-offset)
+	ownNaps := max(n.napped(), n.allNaps-c.ownNaps)
+	peersNaps := max(m.Napped, m.AllNaps-c.peersNaps)
+	forgettable := max(ownNaps+offset+roundTrip-c.offset, peersNaps+c.offset-offset)
 	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
 		(offset-c.offset).Abs() < maxShift && forgettable <= maxForgettable
 	if roundTrip > maxRoundTrip {
@@ -81,7 +117,7 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	} else if !n.hasJustRestarted(p, m.Header) {
 		c.since = n.Now
 	}
-	*c = contact{m.Incarnation, c.since, offset, n.ran(), pauses}
+	*c = contact{m.Incarnation, c.since, offset, n.ran(), pauses, n.allNaps, m.AllNaps}
 	return true
 }
 

@@ -27,11 +27,14 @@ func (e *contactEnd) run(d time.Duration) {
 func (e *contactEnd) hears(from *contactEnd, delay time.Duration) bool {
 	since := e.other.contact.since
 	h := Header{Incarnation: 1, Sent: from.Now - delay, Paused: from.paused, Napped: from.napped()}
+	h.AllNaps = from.allNaps
 	isOfContact := e.followContact(&e.other, Message{Header: h, Echo: e.Now - delay})
 	return isOfContact && e.other.contact.since == since
 }
 
-func contactOutlastsRollback(rate float64, setForward, delayBefore, delayAfter time.Duration) bool {
+func contactOutlastsRollback(
+	rate float64, setForward, delayBefore, delayAfter time.Duration, furtherSteps ...time.Duration,
+) bool {
 	witness := &contactEnd{rate: rate}
 	victim := &contactEnd{rate: 1}
 	snapshot := &contactEnd{rate: 1}
@@ -45,6 +48,9 @@ func contactOutlastsRollback(rate float64, setForward, delayBefore, delayAfter t
 		witness.hears(victim, delayBefore)
 	}
 	snapshot.pass(setForward)
+	for _, step := range furtherSteps {
+		snapshot.pass(step)
+	}
 	snapshot.run(delayAfter + tickEvery)
 	witness.run(delayAfter + tickEvery)
 	return witness.hears(snapshot, delayAfter) || snapshot.hears(witness, delayAfter)
@@ -63,6 +69,29 @@ func TestTheYoungestSnapshotEndsAContactAtBothEnds(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestAClockThatIsSetForwardInTwoStepsHidesNoRollback(t *testing.T) {
+	for first := 2 * longPause; first <= youngestSnapshot-2*longPause; first += tickEvery {
+		if contactOutlastsRollback(1, first, 0, 0, youngestSnapshot-first) {
+			t.Fatalf("the contact outlasts a first step of %v", first)
+		}
+	}
+}
+
+func TestAnAnswerToAForgottenMessageBelongsToNoContact(t *testing.T) {
+	e := &contactEnd{rate: 1}
+	for range 2 * sendingsKept / pingEvery {
+		e.sendings = e.sendings.with(e.Now)
+		e.run(pingEvery)
+	}
+	sent := e.Now - 2*pingEvery
+	for echo, counts := range map[time.Duration]bool{sent: true, sent + 1: false, e.Now: false} {
+		m := Message{Header: Header{Incarnation: 1}, Echo: echo}
+		if e.followContact(&e.other, m) != counts {
+			t.Errorf("an echo from %v after a sending counts: %v", echo-sent, !counts)
 		}
 	}
 }

@@ -130,7 +130,10 @@ type Node struct {
 	paused    time.Duration
 	inherited Moment
 	nap       nap
-	knows     knowledge
+	// allNaps is the sum of the naps so far.
+	allNaps  time.Duration
+	sendings sendings
+	knows    knowledge
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
 	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.
@@ -299,6 +302,7 @@ func (n *Node) advanceTime(t Time) {
 			n.paused += pause
 		} else if pause > longPause {
 			n.nap = nap{max(pause, n.napped()), t.Now}
+			n.allNaps += pause
 		}
 		if pause > longPause {
 			n.clock.Skip(pause)

@@ -104,7 +104,11 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 	}
 	awaitsWallClocks := m.SkippedMillis > 0 && !m.Leads
 	if m.ClockMillis != 0 && n.learnFromLeader(p, m) && !awaitsWallClocks {
-		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+		// A pause may be a clock that was set after a rollback. Only an answer to what this member
+		// has sent since then is sure to be younger than that.
+		if m.Echo >= n.wakingUntil-upWithin {
+			n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+		}
 		m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 		n.inheritDeadline(m)

@@ -103,12 +103,12 @@ func TestAVerifiedMemberKeepsItsSoundLog(t *testing.T) {
 	for _, entries := range []int{0, 1100} {
 		playWithRoll(t, 3, 3, func(s scene) {
 			a, b, c := s.three()
-			oldB, oldC := b.SaveDisk(), c.SaveDisk()
+			old := s.saveDisks()
 			s.decide("kept")
 			s.Run(3 * time.Second)
 			c.Kill()
-			s.putBackWithMarker(b, oldB, a)
-			s.putBackWithMarker(c, oldC, a)
+			s.putBackWithMarker(b, old[b], a)
+			s.putBackWithMarker(c, old[c], a)
 			if !s.RunUntil(10*time.Second, s.isOutdated) {
 				t.Fatal("the loss goes unnoticed")
 			}
