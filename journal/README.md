@@ -81,6 +81,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [roll](roll.md) | What storage nodes keep so that no recovery rests on a clock, or forgets a rebuild. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
+| [four-quorums](four-quorums.md) | How members, replicas, keepers and notaries are judged together, and placed to outlast the same racks and zones. |
 | [notary-seats](notary-seats.md) | Who a storage node's notaries are, why the log takes a seat in three zones, and how seats change. |
 | [double-failures](double-failures.md) | Which double failures a cluster comes back from by itself, and why a lost zone is not among them. |
 | [half-working-nodes](half-working-nodes.md) | Why a storage node with a failing disk exits, and how the simulator compares it with a dead one. |

@@ -258,7 +258,6 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
 - `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
 - No storm of rollbacks changes the members.
-- On a crowded machine, `TestLookupsOfLongKeysLoseNoRange` failed once: 14 s after a node's death, the others' notaries still had it and not the spare, and a second death then paused a node for 25 s.
 - At one commit, a strained seed of the storage simulator used up its 2 GiB. It was making progress.
 - By reading, a victim of a rollback whose monotonic clock then gains 0.5 s in [steps of under 0.2 s](runs/second-reading-of-doubt.md#the-corners-tried) could still support a deposed leader.
 - `TestASlowTransactionGetsItsTurn` failed twice in about 1,200 scenes on a crowded machine. In the one log that was kept, a rival found the test's context ended, so the test's own goroutine

@@ -61,6 +61,6 @@ the coordinator does not wait for its consent, or if an agreed change is amended
 
 ## Still open
 
-- If one rack or zone has all but two of the nodes, it has three of their five seats, and its loss [pauses them](bugs/stranded-seats.md) for over 10 s.
+- If one rack or zone has all but two of the nodes, those two get [only three seats](four-quorums.md).
 - The seats of a node that is down do not change. If its notaries are removed meanwhile, they count as lost disks.
 - The thresholds of 10 s, and of loads of 7 and 12, were chosen and not tuned.

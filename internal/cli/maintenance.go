@@ -17,8 +17,9 @@ type maintenanceCmd struct {
 
 func (maintenanceCmd) Help() string {
 	return `Use it before a planned reboot, so that the nodes' replicas are not copied elsewhere while
-they are away. It is refused if a range would have no majority without the nodes. A range that
-loses another replica during maintenance is still repaired.
+they are away. It is refused if a range, or the roll, would have no majority without the nodes. It
+returns once others have taken over from them as leaders, keepers and notaries, as far as service
+needs that. A range that loses another replica during maintenance is still repaired.
 
     meridian maintenance start 4 --for 30m
     meridian maintenance start --rack r2
@@ -60,6 +61,9 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 			}
 			if n.MayLeadMore {
 				return fmt.Sprintf("waiting for the ranges of node %d to report", id), nil
+			}
+			if n.StillNeededAs != "" {
+				return fmt.Sprintf("node %d is still needed as %s", id, n.StillNeededAs), nil
 			}
 		}
 		return "", nil

@@ -49,12 +49,16 @@ func TestMaintenanceThatEndsDuringTheWaitHasNotBegun(t *testing.T) {
 // A backup was taken while the command waited, so the maintenance outlasts the restore. At the
 // second look the coordinator has no routes yet, and only at the fourth has the leader moved.
 func TestMaintenanceWaitsForTheRoutesThatARestoreForgot(t *testing.T) {
-	t.Parallel()
 	const leads = `"totals":{"leaders":1}`
-	answers := []string{leads, `"may_lead_more":true`, leads, `"totals":{}`}
+	expectToBeginAtFourthLook(t, leads, `"may_lead_more":true`, leads)
+}
+
+func expectToBeginAtFourthLook(t *testing.T, first, second, third string) {
+	t.Parallel()
+	answers := []string{first, second, third, `"totals":{}`}
 	var looks atomic.Int32
 	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		answer := leads
+		answer := first
 		if r.URL.Path == "/api/nodes/4" {
 			answer = answers[min(looks.Add(1), 4)-1]
 		}
@@ -68,4 +72,9 @@ func TestMaintenanceWaitsForTheRoutesThatARestoreForgot(t *testing.T) {
 	if err := command.Run(t.Context()); err != nil || looks.Load() != 4 {
 		t.Errorf("after %d looks, the command ends with %v", looks.Load(), err)
 	}
+}
+
+func TestMaintenanceWaitsUntilTheNodeIsNoLongerNeededAsANotary(t *testing.T) {
+	const needed = `"still_needed_as":"a notary of node 1"`
+	expectToBeginAtFourthLook(t, needed, needed, needed)
 }

@@ -28,7 +28,7 @@ var (
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",
 		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",
-		"internal/roll", "internal/gc",
+		"internal/roll", "internal/gc", "internal/outage",
 		"internal/seats", "internal/placement/pins", "internal/store/suspicion",
 		"internal/consensus/lease",
 	}

@@ -53,6 +53,8 @@ type group struct {
 	oracleTime atomic.Pointer[[2]time.Duration]
 	// oldestHold is the timestamp that gateways hold, or 0.
 	oldestHold atomic.Uint64
+	// rollIsSlow makes each roll take a second to settle.
+	rollIsSlow atomic.Bool
 	// recoveries is added to the generation, which is 1 at first.
 	recoveries atomic.Uint64
 	// unfinalized holds the format level one below the newest, until RaiseFormatLevel.

@@ -3,34 +3,89 @@ package placement
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/outage"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // maxReplicasCheckedAtOnce bounds the check of maintenance that is made under one hold of the map
 // lock. A zone has millions of replicas, and lookups would wait for seconds.
 const maxReplicasCheckedAtOnce = 20_000
 
-// startMaintenance checks many nodes one at a time, before the change. No other maintenance can
-// begin meanwhile, so two that are each safe alone cannot both pass.
+// startMaintenance believes in a cut link only if it is still reported a little later. The peers of
+// a node that has just restarted list it as unheard until their next heartbeats.
 func (l *Leader) startMaintenance(
+	ctx context.Context, lasting time.Duration, ids []rangemap.NodeID,
+) error {
+	err := l.tryMaintenance(ctx, lasting, ids)
+	if errors.Is(err, planner.ErrReplicasApart) && machine.Sleep(ctx, EvidenceLifetime) {
+		return l.tryMaintenance(ctx, lasting, ids)
+	}
+	return err
+}
+
+// tryMaintenance checks many nodes one at a time, before the change. No other maintenance can
+// begin meanwhile, so two that are each safe alone cannot both pass.
+func (l *Leader) tryMaintenance(
 	ctx context.Context, lasting time.Duration, ids []rangemap.NodeID,
 ) error {
 	l.maintenanceMu.Lock()
 	defer l.maintenanceMu.Unlock()
-	check := func(*rangemap.Map) error { return l.planner.CheckMaintenance(ids...) }
+	check := func(m *rangemap.Map) error {
+		return cmp.Or(l.planner.CheckMaintenance(ids...), l.checkKeepersCanStay(m, ids))
+	}
 	if l.countReplicasOn(ids) > maxReplicasCheckedAtOnce {
 		if err := l.checkMaintenanceByNode(ctx, ids); err != nil {
 			return l.Confirmed(ctx, err)
 		}
-		check = nil
+		check = func(m *rangemap.Map) error { return l.checkKeepersCanStay(m, ids) }
 	}
 	deadline := l.uptime.after(lasting)
 	begin := func(r *registry.Record) { r.SetMaintenance(deadline, lasting) }
 	return l.editNodes(ctx, ids, begin, check)
+}
+
+// checkKeepersCanStay refuses maintenance that would stop the roll, unless other nodes can take it
+// over. Two are enough for that, and to be each other's notaries. It needs the map lock.
+func (l *Leader) checkKeepersCanStay(m *rangemap.Map, ids []rangemap.NodeID) error {
+	var staying []uint64
+	for _, n := range m.Nodes() {
+		isAway := n.Maintenance || n.Lost || l.now()-n.HeardAt >= notaryDeadAfter
+		if l.hasSeats(l.nodes[n.ID]) && !isAway && !slices.Contains(ids, n.ID) {
+			staying = append(staying, uint64(n.ID))
+		}
+	}
+	loss := outage.Loss{IsDown: func(node uint64) bool { return !slices.Contains(staying, node) }}
+	ledger, _ := roll.LedgerIn(l.record(roll.LedgerKey))
+	if len(staying) < 2 && slices.ContainsFunc(ledger.Quorums(), loss.Stops) {
+		return fmt.Errorf("%w: too few storage nodes would be left to keep the roll, so "+
+			"timestamps could stop: end other maintenance, or start more nodes, first", ErrRefused)
+	}
+	return nil
+}
+
+// QuorumNeeding returns a quorum of keepers or notaries that has yet to move off the nodes in
+// maintenance, and that this one of them is part of. It returns nil once the node may be stopped.
+func (l *Leader) QuorumNeeding(id rangemap.NodeID) (*outage.Quorum, error) {
+	q, err := l.Quorums()
+	if err != nil || !q.Nodes[uint64(id)].IsInMaintenance {
+		return nil, err
+	}
+	loss := q.Faults.And(func(node uint64) bool { return q.Nodes[node].IsInMaintenance })
+	for _, quorum := range q.All {
+		if slices.Contains(quorum.Machines, uint64(id)) && loss.Stops(quorum) {
+			return &quorum, nil
+		}
+	}
+	return nil, nil
 }
 
 func (l *Leader) countReplicasOn(ids []rangemap.NodeID) (replicas int) {

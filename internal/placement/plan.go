@@ -68,6 +68,8 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	}
 	l.planner = planner.New(m, policy, rand.Uint64())
 	l.planner.UseLinks(l.hears)
+	l.planner.UseCuts(l.cannotHear)
+	l.findMainPlaces(m)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/revocation"
@@ -200,15 +201,18 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		c.Records[key] = n.rolled
 		record := n.record
 		isUnheard := state.Generation > 1 && record.HeardIn != state.Generation
+		labels := label.Folded(record.Labels)
 		c.Nodes = append(c.Nodes, roll.Node{
 			ID: uint64(record.ID), Addr: record.Addr, Holder: record.Holder,
-			Zone:      strings.ToLower(record.Labels["zone"]),
-			Rack:      strings.ToLower(record.Labels["rack"]),
+			Zone:      labels["zone"],
+			Rack:      labels["rack"],
 			IsGone:    record.GoneForGood(),
 			IsOff:     record.SwitchedOff,
-			IsLeaving: record.Lost || record.Maintenance || record.State == rangemap.Draining,
+			IsLeaving: record.Lost || record.State == rangemap.Draining,
 			IsSilent:  silences[record.ID] != 0 || isUnheard,
 			IsForeign: !record.Corroborates,
+
+			IsInMaintenance: record.Maintenance,
 		})
 		isShutOut := record.BannedBy != 0 && !record.GoneForGood()
 		if !isFromRoll && (isShutOut || record.AccountedIn(state.Generation) == 0) {

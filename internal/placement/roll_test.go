@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
@@ -16,7 +18,10 @@ import (
 // settler stands in for the roll, which is settled at once unless the group's keepers are away.
 type settler struct{ *group }
 
-func (s settler) Await(context.Context, leadership.Fence) error {
+func (s settler) Await(ctx context.Context, _ leadership.Fence) error {
+	if s.rollIsSlow.Load() && !machine.Sleep(ctx, time.Second) {
+		return ctx.Err()
+	}
 	if s.keepersAreAway.Load() {
 		return errors.New("the term has ended before the keepers returned")
 	}

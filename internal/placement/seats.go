@@ -139,20 +139,35 @@ func (l *Leader) DurableSeats(id rangemap.NodeID) seats.Seats {
 }
 
 func (l *Leader) seatsLoop() {
-	isSettled := false
-	for machine.Sleep(l.ctx, seatsReviewInterval) {
+	for l.ctx.Err() == nil {
+		l.reviewSeatsUntilAChange()
+	}
+}
+
+// reviewSeatsUntilAChange waits for the roll beside its reviews, and only once. The log grows all
+// the time, so each new wait would ask for a later roll, and a slow one would never be in time.
+func (l *Leader) reviewSeatsUntilAChange() {
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	var isSettled atomic.Bool
+	waiting.Go(func() {
+		for l.AwaitRoll(ctx) != nil {
+			if !machine.Sleep(ctx, seatsReviewInterval) {
+				return
+			}
+		}
+		isSettled.Store(true)
+	})
+	for hasChanged := false; !hasChanged && machine.Sleep(ctx, seatsReviewInterval); {
 		if l.isUnproven() {
 			continue // The roll may have later seats.
 		}
-		if !isSettled {
-			ctx, cancel := context.WithTimeout(l.ctx, seatsReviewInterval)
-			isSettled = l.AwaitRoll(ctx) == nil
-			cancel()
-		}
+		var err error
 		l.recordsMu.Lock()
-		hasChanged, err := l.reviewSeats(isSettled)
+		hasChanged, err = l.reviewSeats(isSettled.Load())
 		l.recordsMu.Unlock()
-		isSettled = isSettled && !hasChanged
 		if err != nil {
 			slog.Debug("cannot change the seats of notaries", "error", err)
 		}
@@ -164,6 +179,7 @@ func (l *Leader) seatsLoop() {
 func (l *Leader) reviewSeats(isSettled bool) (hasChanged bool, _ error) {
 	review := seats.Review{Generation: l.fence.Generation, IsSettled: isSettled}
 	err := l.besideLookups(func(m *rangemap.Map) error {
+		review.Main = l.findMainPlaces(m)
 		for _, n := range m.Nodes() {
 			if l.hasSeats(l.nodes[n.ID]) {
 				review.Nodes = append(review.Nodes, l.asNotary(n))
@@ -195,6 +211,7 @@ func (l *Leader) asNotary(n *rangemap.Node) seats.Node {
 		ID: uint64(n.ID), Holder: state.Record.Holder,
 		Zone: n.Labels["zone"], Rack: n.Labels["rack"], Host: n.Labels["host"],
 		IsAccused: state.Accuser != 0, Accuses: state.Record.BansPending,
+		IsInMaintenance: n.Maintenance,
 	}
 	switch silence := l.now() - n.HeardAt; {
 	case state.Record.Gone() || state.Record.BannedBy != 0:

@@ -152,3 +152,17 @@ func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {
 	labtest.Must(t, a.leader().FinalizeUpgrade(g.ctx))
 	nodes.await(a, seats.Log, 2, 3)
 }
+
+func TestSeatsChangeAlthoughEachRollIsSlowToSettle(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	nodes := a.startSeatedNodes(1, 2, 3, 4)
+	nodes.await(a, 2, 3, 4)
+	g.rollIsSlow.Store(true)
+	delete(nodes.running, 4)
+	g.skipped.Add(int64(11 * time.Second))
+	nodes.await(a, seats.Log, 2, 3)
+}

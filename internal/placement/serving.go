@@ -156,3 +156,9 @@ func (l *Leader) hears(node, peer rangemap.NodeID) bool {
 	lists := l.Evidence(node).Serving
 	return lists != nil && !slices.Contains(lists.Unheard, uint64(peer))
 }
+
+// cannotHear says that such a heartbeat does list it. It needs the map lock.
+func (l *Leader) cannotHear(node, peer uint64) bool {
+	lists := l.Evidence(rangemap.NodeID(node)).Serving
+	return lists != nil && slices.Contains(lists.Unheard, peer)
+}

@@ -41,7 +41,7 @@ func TestARecoveryWaitsForTheFewKeepersThatAreNotExcused(t *testing.T) {
 
 func TestNoneOfThreeZonesHasHalfOfTheKeepers(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
-	if chosen := choose(nodes, nil); len(chosen) != 3 {
+	if chosen := choose(nodes, nil, nil); len(chosen) != 3 {
 		t.Errorf("the keepers are %v", chosen)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 const (
@@ -26,11 +28,61 @@ type Node struct {
 	IsGone, IsLeaving, IsSilent, IsForeign bool
 	// IsOff says that it is gone, and that an operator has named its machine as switched off.
 	IsOff bool
+	// IsInMaintenance says that it may be stopped for a while.
+	IsInMaintenance bool
 }
 
-// choose returns the sorted IDs of the best keepers among some nodes. It spreads them over
-// certificates, then zones and then racks, and otherwise prefers the present keepers.
-func choose(nodes []Node, present []uint64) (ids []uint64) {
+func (n Node) zone() outage.Place { return outage.ZoneOf(n.Zone) }
+
+func (n Node) rack() outage.Place { return outage.RackOf(n.Zone, n.Rack) }
+
+func idsOf(nodes []Node) (ids []uint64) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return sortedSet(ids)
+}
+
+// choose returns the sorted IDs of the best keepers among some nodes.
+//
+// Nodes in maintenance may stop at any moment, but they may also run for hours. So one of them is a
+// keeper if the others would need some place without it. One is enough to make a third place, and
+// too few to be missed.
+func choose(nodes []Node, present []uint64, main outage.Main) []uint64 {
+	mayStop := func(n Node) bool { return n.IsInMaintenance }
+	staying := slices.DeleteFunc(slices.Clone(nodes), mayStop)
+	best := spread(staying, present, main)
+	for _, n := range standIns(nodes, present) {
+		fewest := len(neededPlaces(best))
+		if fewest == 0 {
+			break
+		}
+		with := spread(append(staying, n), present, main)
+		if len(with) >= minKeepers && len(neededPlaces(with)) < fewest {
+			best = with
+		}
+	}
+	return idsOf(best)
+}
+
+// standIns returns one node in maintenance of each rack that has any, with present keepers first.
+func standIns(nodes []Node, present []uint64) (found []Node) {
+	isTaken := map[outage.Place]bool{}
+	for _, wantsPresent := range []bool{true, false} {
+		for _, n := range nodes {
+			isNext := n.IsInMaintenance && slices.Contains(present, n.ID) == wantsPresent
+			if isNext && !isTaken[n.rack()] {
+				isTaken[n.rack()] = true
+				found = append(found, n)
+			}
+		}
+	}
+	return found
+}
+
+// spread spreads keepers over certificates, then zones and then racks, and otherwise prefers the
+// present ones.
+func spread(nodes []Node, present []uint64, main outage.Main) []Node {
 	var chosen []Node
 	limit := seatsPerHolder(nodes)
 	byHolder := map[string]int{}
@@ -57,47 +109,91 @@ func choose(nodes []Node, present []uint64) (ids []uint64) {
 		byRack[[2]string{best.Zone, best.Rack}]++
 		left = slices.DeleteFunc(left, func(n Node) bool { return n.ID == best.ID })
 	}
-	for _, n := range outlastingAnyPlace(chosen) {
-		ids = append(ids, n.ID)
-	}
-	slices.Sort(ids)
-	return ids
+	return outlastingAnyPlace(chosen, main)
 }
 
-// outlastingAnyPlace drops the last keepers of a zone that has over half of them, since the others
-// could settle no roll after its loss. Among three zones it leaves each under half, so that the
-// others are enough for a recovery too. Within a single zone it does so for a rack.
-func outlastingAnyPlace(keepers []Node) []Node {
-	placeOf := func(n Node) string { return n.Zone }
-	zones := len(countBy(keepers, placeOf))
-	if zones == 1 {
-		placeOf = func(n Node) string { return n.Rack }
-	}
-	places := countBy(keepers, placeOf)
-	for place, count := range places {
-		others := len(keepers) - count
-		// Few ranges outlast the larger of two places, which is not worth more than one keeper.
-		isWorthIt := len(places) > 2 || count == others+1
-		most := others
-		if zones > 2 {
-			most--
-		}
-		if count <= most || 2*others < minKeepers || !isWorthIt {
-			continue
-		}
-		seen := 0
-		fewer := slices.DeleteFunc(slices.Clone(keepers), func(n Node) bool {
-			if placeOf(n) == place {
-				seen++
+// neededPlaces returns the zones, and then the racks, whose loss the keepers would not outlast.
+func neededPlaces(keepers []Node) (needed []outage.Place) {
+	quorum := Roll{}.quorum(idsOf(keepers))
+	for _, placeOf := range []func(Node) outage.Place{Node.zone, Node.rack} {
+		for _, n := range keepers {
+			place := placeOf(n)
+			loss := outage.Loss{IsDown: func(id uint64) bool {
+				i := slices.IndexFunc(keepers, func(k Node) bool { return k.ID == id })
+				return placeOf(keepers[i]) == place
+			}}
+			if !slices.Contains(needed, place) && loss.Stops(quorum) {
+				needed = append(needed, place)
 			}
-			return placeOf(n) == place && seen > most
-		})
-		// A thief chooses its own labels, and must not get half of the seats by them.
-		if !oneHolderHasHalf(fewer) || oneHolderHasHalf(keepers) {
-			return fewer
+		}
+	}
+	return needed
+}
+
+// outlastingAnyPlace drops keepers until each zone and each rack has under half of them, as far as
+// that can be. Half would settle a roll, but an unproven log and a recovery need more.
+//
+// Of two places only one can have under half. If neither is the main one, each gets exactly half,
+// unless that costs more than one keeper: few ranges outlast the larger of two places.
+func outlastingAnyPlace(keepers []Node, main outage.Main) []Node {
+	for _, place := range crowdedPlaces(keepers, main) {
+		if fewer, ok := thinned(keepers, place, countOutside(keepers, place)-1); ok {
+			return outlastingAnyPlace(fewer, main)
+		}
+	}
+	for _, place := range neededPlaces(keepers) {
+		halved, ok := thinned(keepers, place, countOutside(keepers, place))
+		isWorthIt := ok && !main[place] && len(halved) == len(keepers)-1
+		if isWorthIt && len(crowdedPlaces(halved, main)) == 0 {
+			return halved
 		}
 	}
 	return keepers
+}
+
+// crowdedPlaces returns those of the needed places that should not be. Among three zones even the
+// main one is such, since the members usually outlast it.
+func crowdedPlaces(keepers []Node, main outage.Main) (crowded []outage.Place) {
+	for _, place := range neededPlaces(keepers) {
+		placeOf := Node.zone
+		if place.IsRack {
+			placeOf = Node.rack
+		}
+		isOneOfMany := len(countBy(keepers, placeOf)) > 2
+		isBesideMain := !main[place] &&
+			slices.ContainsFunc(keepers, func(n Node) bool { return main[placeOf(n)] })
+		isMainRack := place.IsRack && main[place]
+		if isBesideMain || (isOneOfMany && !isMainRack) {
+			crowded = append(crowded, place)
+		}
+	}
+	return crowded
+}
+
+func countOutside(keepers []Node, place outage.Place) int {
+	return countBy(keepers, func(n Node) bool { return place.Has(n.Zone, n.Rack) })[false]
+}
+
+// thinned keeps only so many keepers of a place: the first, but silent ones last. It returns false
+// if too few would be left.
+func thinned(keepers []Node, place outage.Place, most int) (fewer []Node, ok bool) {
+	var heard, silent []Node
+	for _, n := range keepers {
+		if isThere := place.Has(n.Zone, n.Rack); isThere && n.IsSilent {
+			silent = append(silent, n)
+		} else if isThere {
+			heard = append(heard, n)
+		}
+	}
+	there := slices.Concat(heard, silent)
+	dropped := there[max(min(most, len(there)), 0):]
+	isDropped := func(n Node) bool { return slices.Contains(dropped, n) }
+	fewer = slices.DeleteFunc(slices.Clone(keepers), isDropped)
+	if len(fewer) < minKeepers {
+		return nil, false
+	}
+	// A thief chooses its own labels, and must not get half of the seats by them.
+	return fewer, !oneHolderHasHalf(fewer) || oneHolderHasHalf(keepers)
 }
 
 func oneHolderHasHalf(keepers []Node) bool {
@@ -105,8 +201,8 @@ func oneHolderHasHalf(keepers []Node) bool {
 	return 2*slices.Max(slices.Collect(maps.Values(counts))) >= len(keepers)
 }
 
-func countBy(nodes []Node, key func(Node) string) map[string]int {
-	counts := map[string]int{}
+func countBy[Key comparable](nodes []Node, key func(Node) Key) map[Key]int {
+	counts := map[Key]int{}
 	for _, n := range nodes {
 		counts[key(n)]++
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 // LedgerKey is the key of the Ledger in the log. A cluster that has no roll has no such record.
@@ -46,6 +47,11 @@ func (l Ledger) settledKeepers() []uint64 {
 		return l.Latest.Keepers
 	}
 	return l.Latest.Former
+}
+
+// Quorums returns those of the last settled roll's keepers, and of the latest roll's.
+func (l Ledger) Quorums() []outage.Quorum {
+	return []outage.Quorum{l.Latest.quorum(l.settledKeepers()), l.Latest.quorum(l.Latest.Keepers)}
 }
 
 // publishing returns the records to commit before a roll is sent to anyone.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 const (
@@ -49,6 +50,10 @@ type Contents struct {
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
+	// Main comes from the range map, and not from the log. AwaitsMain says that a new leader has
+	// yet to look there. It then keeps the present keepers, where it might have to undo a choice.
+	Main       outage.Main
+	AwaitsMain bool
 }
 
 func (c Contents) node(id uint64) (Node, bool) {
@@ -283,6 +288,9 @@ func (p *Publisher) draft(
 func (p *Publisher) keepers(
 	now time.Duration, contents Contents, former []uint64, last Roll,
 ) []uint64 {
+	if contents.AwaitsMain {
+		return last.Keepers
+	}
 	present := slices.Concat(former, last.Keepers)
 	var fit []Node
 	var unfit []uint64
@@ -296,12 +304,17 @@ func (p *Publisher) keepers(
 		case !known || node.IsGone || slices.Contains(last.Excused, id):
 			// It cannot be a keeper.
 		case !node.IsLeaving && ((isPresent && !hasFailed) || hasJustAnswered):
+			node.IsSilent = c.isFailing
 			fit = append(fit, node)
+			if node.IsInMaintenance && slices.Contains(former, id) {
+				unfit = slices.Insert(unfit, 0, id) // It is better than a silent one.
+			}
 		case slices.Contains(former, id):
 			unfit = append(unfit, id)
 		}
 	}
-	chosen := choose(fit, present)
+	chosen := choose(fit, present, contents.Main)
+	unfit = without(unfit, chosen)
 	lacking := min(max(minKeepers-len(chosen), 0), len(unfit))
 	return sortedSet(append(chosen, unfit[:lacking]...))
 }
@@ -360,7 +373,8 @@ func (p *Publisher) calls(
 }
 
 func (p *Publisher) review(now time.Duration, contents Contents, present []uint64) {
-	if contents.Digest == p.reviewedDigest && now-p.reviewedAt < reviewEvery {
+	isRecent := contents.Digest == p.reviewedDigest && now-p.reviewedAt < reviewEvery
+	if isRecent || contents.AwaitsMain {
 		return
 	}
 	p.reviewedAt = now
@@ -373,7 +387,7 @@ func (p *Publisher) review(now time.Duration, contents Contents, present []uint6
 			hopeful = append(hopeful, n)
 		}
 	}
-	p.hopefuls = choose(hopeful, present)
+	p.hopefuls = choose(hopeful, present, contents.Main)
 }
 
 // Answered ends a Call. The answer is nil if the call failed.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 const (
@@ -122,6 +123,15 @@ func half(list []uint64) int { return (len(list) + 1) / 2 }
 
 // needed is how many of a list's counted keepers must store the roll.
 func (r Roll) needed(list []uint64) int { return min(half(list), len(r.counted(list))) }
+
+// quorum is what timestamps need of a list: enough keepers to settle a roll, and so many that the
+// others could not have. Any election may leave the log unproven, which takes the latter.
+func (r Roll) quorum(list []uint64) outage.Quorum {
+	counted := r.counted(list)
+	toProve := min(len(counted)-r.needed(list)+1, len(counted))
+	needed := max(r.needed(list), toProve)
+	return outage.Quorum{Of: outage.Keepers, Machines: counted, Needed: needed}
+}
 
 // mayBeSilent is how many keepers of a list a recovery can do without.
 func mayBeSilent(list []uint64) int { return max(half(list)-oldDisks-1, 0) }

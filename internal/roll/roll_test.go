@@ -71,7 +71,7 @@ func TestAStolenCertificateGetsUnderHalfOfTheSeats(t *testing.T) {
 		for i := range honest {
 			nodes = append(nodes, Node{ID: uint64(5000 + i), Holder: fmt.Sprint(i % 2)})
 		}
-		chosen := choose(nodes, upTo(15))
+		chosen := choose(nodes, upTo(15), nil)
 		stolen := len(chosen) - len(without(chosen, upTo(2000)))
 		if 2*stolen >= len(chosen) || len(chosen) < minKeepers {
 			t.Errorf("beside %d honest nodes, the thief has %d of %v", honest, stolen, chosen)
@@ -85,7 +85,7 @@ func TestKeepersAreSpreadOverZonesAndStayPut(t *testing.T) {
 		n := Node{ID: id + 1, Zone: fmt.Sprint(id / 100), Rack: fmt.Sprint(id / 10)}
 		nodes = append(nodes, n)
 	}
-	present := choose(nodes[5:], nil)
+	present := choose(nodes[5:], nil, nil)
 	byZone := map[uint64]int{}
 	for _, id := range present {
 		byZone[(id-1)/100]++
@@ -93,7 +93,7 @@ func TestKeepersAreSpreadOverZonesAndStayPut(t *testing.T) {
 	if byZone[0] != 5 || byZone[1] != 5 || byZone[2] != 5 {
 		t.Errorf("the zones have %v keepers", byZone)
 	}
-	if again := choose(nodes, present); !slices.Equal(again, present) {
+	if again := choose(nodes, present, nil); !slices.Equal(again, present) {
 		t.Errorf("new nodes have changed the keepers from %v to %v", present, again)
 	}
 }
@@ -254,7 +254,31 @@ func TestAThiefsLabelsDoNotWinItHalfOfTheSeats(t *testing.T) {
 	}
 	nodes = append(nodes, Node{ID: 10, Holder: "thief", Zone: "x"})
 	nodes = append(nodes, Node{ID: 11, Holder: "thief", Zone: "y"})
-	if chosen := choose(nodes, nil); len(chosen) <= 4 {
+	if chosen := choose(nodes, nil, nil); len(chosen) <= 4 {
 		t.Errorf("the thief has two of %v", chosen)
+	}
+}
+
+// Node 4 is left out only for its rack's sake. Until it is in, a second death would stop the roll.
+func TestASilentKeeperYieldsAtOnceToOneThatItKeptOut(t *testing.T) {
+	l := newLeader(4)
+	for i, rack := range []string{"a", "b", "c", "a"} {
+		l.contents.Nodes[i].Rack = rack
+	}
+	if r := l.run(time.Second).Latest; !slices.Equal(r.Former, upTo(3)) {
+		t.Fatalf("at first, the keepers are %v", r.Former)
+	}
+	delete(l.held, 1)
+	if r := l.run(7 * time.Second).Latest; fmt.Sprint(r.Former) != "[2 3 4]" {
+		t.Errorf("the keepers are %v", r.Former)
+	}
+}
+
+func TestMaintenanceLeavesThreeKeepers(t *testing.T) {
+	l := newLeader(3)
+	l.run(time.Second)
+	l.contents.Nodes[0].IsInMaintenance = true
+	if r := l.run(time.Minute).Latest; len(r.Keepers) != minKeepers {
+		t.Errorf("the keepers are %v", r.Keepers)
 	}
 }

@@ -3,20 +3,24 @@ package seats
 import (
 	"cmp"
 	"slices"
+
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 // A set of seats is judged by its flaws, the worst first:
 //
 //  1. A notary is dead, or its owner does not reach it.
 //  2. Another certificate has a majority of the seats.
-//  3. A notary has too many owners.
-//  4. One zone, rack or host has a majority of the seats.
-//  5. A failure domain other than the owner's has two seats. A start needs four notaries of five,
+//  3. The owner would pause if the nodes in maintenance were stopped.
+//  4. It would pause without another zone or rack, which the replicas may outlast.
+//  5. A notary has too many owners.
+//  6. One zone, rack or host has a majority of the seats.
+//  7. A failure domain other than the owner's has two seats. A start needs four notaries of five,
 //     so the owner could not reboot while that domain is down. Its own domain does not count here,
 //     since the owner is down with it.
-//  6. The owner's domain has two seats. Its disks may be put back together with the owner's.
-//  7. The log has a seat.
-//  8. Two of the owner and its notaries share a host, a rack or a zone.
+//  8. The owner's domain has two seats. Its disks may be put back together with the owner's.
+//  9. The log has a seat.
+//  10. Two of the owner and its notaries share a host, a rack or a zone.
 //
 // With three zones that gives two seats in the owner's zone, one in each other zone, and the log's.
 
@@ -24,11 +28,13 @@ const (
 	// fairLoad is the number of nodes for which one may be a notary before it is relieved. The mean
 	// is at most Spread.
 	fairLoad = Spread + 2
-	// maxLoad is the load at which a node is given no more seats, even if its zone needs them. The
-	// only node of a zone would otherwise be probed by the whole cluster.
+	// maxLoad is the load at which a node is given no more seats, unless an owner would otherwise
+	// pause. The only node of a zone would else be probed by the whole cluster.
 	maxLoad = 12
 	// reliefMargin is how much less load a successor must have, so that a seat never moves back.
 	reliefMargin = 2
+	// fewSeats are for an owner that cannot fill, or cannot spread, five.
+	fewSeats = 3
 )
 
 // level is a kind of failure domain.
@@ -61,18 +67,23 @@ type flaws [flawKinds]int
 
 // These are the places in flaws. Most kinds have one for each level.
 const (
-	deadFlaw       = 0
-	capturedFlaw   = deadFlaw + 1
-	overloadFlaw   = capturedFlaw + 1
-	majorityFlaw   = overloadFlaw + 1
-	otherTwiceFlaw = majorityFlaw + levels
-	ownTwiceFlaw   = otherTwiceFlaw + levels
-	logFlaw        = ownTwiceFlaw + levels
-	pairFlaw       = logFlaw + 1
-	flawKinds      = pairFlaw + levels
+	deadFlaw        = 0
+	capturedFlaw    = deadFlaw + 1
+	maintenanceFlaw = capturedFlaw + 1
+	pauseFlaw       = maintenanceFlaw + 1
+	overloadFlaw    = pauseFlaw + 1
+	majorityFlaw    = overloadFlaw + 1
+	otherTwiceFlaw  = majorityFlaw + levels
+	ownTwiceFlaw    = otherTwiceFlaw + levels
+	logFlaw         = ownTwiceFlaw + levels
+	pairFlaw        = logFlaw + 1
+	flawKinds       = pairFlaw + levels
 )
 
 func (f flaws) compare(other flaws) int { return slices.Compare(f[:], other[:]) }
+
+// pauses returns the flaws by which the owner would pause.
+func (f flaws) pauses() []int { return f[maintenanceFlaw : pauseFlaw+1] }
 
 // choice is the search for one node's seats.
 type choice struct {
@@ -84,6 +95,7 @@ type choice struct {
 	pool        *pool
 	// loads counts the nodes for which each is a notary.
 	loads map[uint64]int
+	main  outage.Main
 }
 
 // judge finds the flaws of some notaries that have, or will have, a place among size seats.
@@ -124,7 +136,42 @@ func (c choice) judge(notaries []*Node, size int) (f flaws) {
 			}
 		}
 	}
+	if slices.ContainsFunc(notaries, isInMaintenance) {
+		mayBeAway := func(n *Node) bool { return n.IsInMaintenance || c.isMissing(n) }
+		if c.pausesWithout(mayBeAway, notaries, size) {
+			f[maintenanceFlaw] = 1
+		}
+	}
+	for _, at := range []level{byZone, byRack} {
+		if f[majorityFlaw+at] > 0 && c.needsLosablePlace(at, notaries, size) {
+			f[pauseFlaw]++
+		}
+	}
 	return f
+}
+
+func isInMaintenance(n *Node) bool { return n.IsInMaintenance }
+
+// needsLosablePlace says whether the owner needs a zone, or a rack, that is not the main one.
+func (c choice) needsLosablePlace(at level, notaries []*Node, size int) bool {
+	return slices.ContainsFunc(notaries, func(n *Node) bool {
+		place := outage.ZoneOf(n.Zone)
+		if at == byRack {
+			place = outage.RackOf(n.Zone, n.Rack)
+		}
+		isThere := func(other *Node) bool { return n.shares(at, other) }
+		return !c.main[place] && c.pausesWithout(isThere, notaries, size)
+	})
+}
+
+// pausesWithout says whether the owner would outlast some nodes, but its quorum would not.
+func (c choice) pausesWithout(isLost func(*Node) bool, notaries []*Node, size int) bool {
+	ids := make([]uint64, 0, Max)
+	for _, n := range notaries {
+		ids = append(ids, n.ID)
+	}
+	loss := outage.Loss{IsDown: func(id uint64) bool { return isLost(c.pool.byID[id]) }}
+	return loss.Stops(quorumOf(c.owner.ID, ids, size))
 }
 
 // best returns the present seats, unless it finds better ones.
@@ -143,9 +190,25 @@ func (c choice) best() Seats {
 	return best
 }
 
+// bestSpread takes three seats in place of five only if that spares the owner a pause, since three
+// allow for no notary with an old disk.
 func (c choice) bestSpread() Seats {
 	candidates := c.candidates()
-	size := c.sizeFor(candidates)
+	best := c.bestOfSize(candidates, c.sizeFor(candidates))
+	ofBest := c.flawsOf(best)
+	if len(best) < Spread || ofBest[maintenanceFlaw]+ofBest[pauseFlaw] == 0 {
+		return best
+	}
+	few := c.bestOfSize(candidates, fewSeats)
+	ofFew := c.flawsOf(few)
+	pausesLess := slices.Compare(ofFew.pauses(), ofBest.pauses()) < 0
+	if pausesLess && ofFew[capturedFlaw] <= ofBest[capturedFlaw] {
+		return few
+	}
+	return best
+}
+
+func (c choice) bestOfSize(candidates []*Node, size int) Seats {
 	best := c.fill(candidates, size, true)
 	if len(candidates) >= size && size > 1 {
 		if withoutLog := c.fill(candidates, size, false); c.compare(withoutLog, best) < 0 {
@@ -169,7 +232,7 @@ func (c choice) sizeFor(candidates []*Node) int {
 	case len(candidates) >= Spread-1 && answering >= Spread-2:
 		return Spread
 	case len(candidates) >= 2:
-		return 3
+		return fewSeats
 	}
 	return 1
 }

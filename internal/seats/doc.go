@@ -17,7 +17,9 @@
 // five nodes up, three in a cluster of three or four, and in a smaller one only the log's. The log
 // is slower than a node, so it is asked only when the nodes cannot make a majority. But it outlasts
 // any zone, so it also takes a seat where there are too few zones or racks for five nodes to be
-// spread well. If another zone must have two of five nodes, the log gets a sixth seat.
+// spread well. If another zone must have two of five nodes, the log gets a sixth seat. If five
+// would still pause the node when another place is lost, or in maintenance, and three would not, it
+// gets three.
 //
 // # A change of seats
 //

@@ -37,6 +37,9 @@ type Node struct {
 	// so a certificate is a failure domain too.
 	Holder string
 	Health Health
+	// IsInMaintenance says that it may be stopped at any moment, together with all other such
+	// nodes.
+	IsInMaintenance bool
 	// After a restore has forgotten a rebuild, its survivors still refuse to hear the nodes that it
 	// gave up. IsAccused marks such a node, and Accuses one that may be such a survivor.
 	IsAccused, Accuses bool

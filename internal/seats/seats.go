@@ -1,6 +1,10 @@
 package seats
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/outage"
+)
 
 const (
 	// Log stands for the coordinator's log where a notary's node ID is expected. No node has it.
@@ -46,6 +50,13 @@ func (s Seats) Count(passes func(notary uint64) bool) (passed int) {
 // Majority says whether most notaries pass a test. It is false if there are no seats.
 func (s Seats) Majority(passes func(notary uint64) bool) bool { return s.Count(passes) > len(s)/2 }
 
+// quorumOf is for the storage nodes among so many seats. The other seats count as sure to answer,
+// as the log's is while the members have a majority.
+func quorumOf(owner uint64, nodes []uint64, size int) outage.Quorum {
+	needed := size/2 + 1 - (size - len(nodes))
+	return outage.Quorum{Of: outage.Notaries, Owner: owner, Machines: nodes, Needed: needed}
+}
+
 // CouldAnswerBanned says whether a node that is given up could still get the word of a majority.
 // isUnaware picks the notaries that may run without having banned it. The log never answers such a
 // node. From five seats up there is room to allow for one more notary that forgets its ban, because
@@ -80,6 +91,15 @@ func (a Assignment) IsChanging() bool { return len(a.Next) > 0 }
 // Majority says whether the notaries that pass a test are enough to countersign.
 func (a Assignment) Majority(passes func(notary uint64) bool) bool {
 	return a.Seats.Majority(passes) && (!a.IsChanging() || a.Next.Majority(passes))
+}
+
+// Quorums returns those without which the owner pauses.
+func (a Assignment) Quorums(owner uint64) []outage.Quorum {
+	quorums := []outage.Quorum{quorumOf(owner, a.Seats.Nodes(), len(a.Seats))}
+	if a.IsChanging() {
+		quorums = append(quorums, quorumOf(owner, a.Next.Nodes(), len(a.Next)))
+	}
+	return quorums
 }
 
 // Nodes returns the storage nodes that have a present or a next seat, in ascending order.

@@ -1,9 +1,11 @@
 package seats
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 // maxChoices is how many nodes' seats one review chooses. A choice was measured at 0.15 ms.
@@ -50,9 +52,10 @@ type Table struct {
 	unreachable map[uint64][]uint64
 	// mailboxes has the letters that wait for each node.
 	mailboxes map[uint64][]Letter
-	// nodes is the input of the last review, and reviewed has the owners for which no better seats
-	// were found among just those nodes.
+	// nodes and main are the input of the last review, and reviewed has the owners for which no
+	// better seats were found among just those nodes.
 	nodes    []Node
+	main     outage.Main
 	reviewed map[uint64]bool
 	// resumeAt is the place in nodes at which the last review made its last choice.
 	resumeAt int
@@ -123,11 +126,18 @@ func (t *Table) NoteUnreachable(node uint64, others []uint64) {
 	delete(t.reviewed, node)
 }
 
+// Cuts returns a snapshot of which nodes each has said that it does not reach.
+func (t *Table) Cuts() (isCut func(node, other uint64) bool) {
+	unreachable := maps.Clone(t.unreachable)
+	return func(node, other uint64) bool { return slices.Contains(unreachable[node], other) }
+}
+
 // Review is the input of one step of every node's seats.
 type Review struct {
 	Generation uint64
 	// Nodes has every node that can have or be a notary, in a lasting order. The table keeps it.
 	Nodes []Node
+	Main  outage.Main
 	// IsSettled says that a restore or a recovery would find every change that is agreed so far.
 	IsSettled bool
 }
@@ -135,10 +145,11 @@ type Review struct {
 // Review returns the records that should change. The caller logs them, and then calls Put for each.
 // It must not begin another review before that.
 func (t *Table) Review(in Review) (changed map[uint64]Record) {
-	if t.reviewed == nil || !slices.Equal(in.Nodes, t.nodes) {
+	if t.reviewed == nil || !slices.Equal(in.Nodes, t.nodes) || !maps.Equal(in.Main, t.main) {
 		t.reviewed = map[uint64]bool{}
 	}
 	t.nodes = in.Nodes
+	t.main = in.Main
 	everyone := newPool(in.Nodes)
 	var unaccused *pool
 	if slices.ContainsFunc(in.Nodes, func(n Node) bool { return n.IsAccused }) {
@@ -171,7 +182,7 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 			t.resumeAt = i
 			best := choice{
 				owner: owner, seated: r.Seats, present: r.target(),
-				unreachable: t.unreachable[owner.ID], pool: p, loads: loads,
+				unreachable: t.unreachable[owner.ID], pool: p, loads: loads, main: in.Main,
 			}.best()
 			next, differs := r.proposing(best, in.Generation)
 			if !differs {
@@ -180,6 +191,9 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 			}
 			addLoad(loads, r.target(), -1)
 			addLoad(loads, best, 1)
+			if best.Count(func(notary uint64) bool { return loads[notary] > maxLoad }) > 0 {
+				clear(t.reviewed) // Another owner of that notary may be able to do without it.
+			}
 			changed[owner.ID] = next
 		}
 	}

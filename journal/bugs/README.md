@@ -185,6 +185,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [old-list-recovery](old-list-recovery.md): an old disk does not ask a voter that joined after it was copied.
 - [only-voter-early](only-voter-early.md): a range of one voter answers a write before it is countersigned.
 - [outgrown-range](outgrown-range.md): two bad disks bring back the three voters that a range of five once had.
+- [slow-roll-keeps-dead-notary](slow-roll-keeps-dead-notary.md): while the roll was slow to settle, a dead notary kept its seats.
 - [stranded-seats](stranded-seats.md): two ordinary faults leave nodes without their notaries, and stop every range.
 
 ## Ranges' elections, splits and merges

@@ -1,6 +1,6 @@
 # losable-rack-stops-cluster: `status` says that any rack can be lost, and losing one stops the whole cluster
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control. `outlastingAnyPlace` (`internal/roll/keepers.go`) balances racks only if there is one zone. So this rack has four of six keepers, and most notaries, which then cannot be replaced. `Survives.Rack` (`internal/api/health/overview.go`) counts neither.
 
-**A fix, not yet tried.** Balance keepers over racks as well as zones, and let `status` count keepers and notaries. Do not shrink the roll's quorum. See also safe-zone-holds-most-keepers.
+**Fix.** Each of three or more racks gets under half of the keepers, in however many zones they are, and no other rack gets most of a node's seats. `status` counts both. [four-quorums](../four-quorums.md) has the options.
 
-**Test.** `TestLosableRackStopsCluster`, which is marked as expected to fail.
+**Cost.** This cluster has three keepers, and the nodes of its small racks have three seats.
+
+**Test.** `TestServiceOutlastsWhateverTheReplicasDoInEveryLayout`. On real processes, every write of the scene then succeeded.

@@ -1,6 +1,6 @@
 # losable-zone-stops-all-ranges: `status` says that any zone can be lost, and losing the large one stops every range for 10 s
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and `node show` confirms the seats. Each survivor has four of its six notaries in the lost zone. `sizeFor` (`internal/seats/choose.go`) insists on five seats, where three could be spread. `judgeLoss` (`internal/api/health/zones.go`) ignores notaries.
 
-**A fix, not yet tried.** No other zone or rack should hold most of a node's seats where that can be avoided. Otherwise `status` must not call it losable. Do not let a node serve without its notaries. safe-zone-holds-most-keepers has a different cause. See also rack-maintenance-stops-all-ranges.
+**Fix.** A node takes three seats if five would leave most in another zone or rack, unless that place holds most of the replicas. `status` counts notaries. [four-quorums](../four-quorums.md) has the options.
 
-**Test.** `TestLosableZoneStopsAllRanges`, which is marked as expected to fail.
+**Cost.** Three seats allow for no notary with an old disk.
+
+**Test.** `TestServiceOutlastsWhateverTheReplicasDoInEveryLayout`. On real processes and crowded cores, the scene's first write then took 1.5 s.

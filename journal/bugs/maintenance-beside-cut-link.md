@@ -1,6 +1,6 @@
 # maintenance-beside-cut-link: maintenance is granted although the other replicas cannot reach each other
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** Read, not proved. `CheckMaintenancePart` in `internal/placement/planner/check.go` counts the replicas that the present leader hears. It never asks whether those that stay hear each other, although the planner has `hears`, and `status` uses that evidence in `countDependable`.
 
-**A fix, not yet tried.** Refuse unless a majority of the staying voters are linked to one of them. `spoilsMaintenance` and `CheckLoss` count in the same way. Refusing beside any cut link would block harmless reboots.
+**Fix.** Maintenance needs, in each range, a staying voter that is linked to a majority. So does a removal or a promotion during maintenance.
+`CheckLoss` is unchanged: the node that it gives up is silent already, so a refusal would keep no range served.
 
-**Test.** `TestMaintenanceBesideCutLink`, which is marked as expected to fail.
+**Cost.** Such a refusal takes 2 s. The leader looks twice, since the peers of a node that has just restarted list it as unheard until their next heartbeats.
+
+**Tests.** `TestMaintenanceIsRefusedJustIfACutLinkPartsTheOtherReplicas`, `TestNoRemovalLeavesMaintenanceBesideACutLink` and `TestMaintenanceIsRefusedOnlyWhileACutIsStillReported`. On real processes, the scene's maintenance was refused.

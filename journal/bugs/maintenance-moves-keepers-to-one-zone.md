@@ -1,6 +1,6 @@
 # maintenance-moves-keepers-to-one-zone: maintenance in one zone gives another most keepers, and its loss then stops timestamps
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** `Publisher.keepers` in internal/roll/publisher.go drops a node in maintenance (`IsLeaving`), although it answers. `outlastingAnyPlace` in keepers.go then sees two zones, and leaves b two keepers of three. Read; the control agrees.
 
-**A fix, not yet tried.** Keep a node in maintenance as a keeper while it answers, if the spread needs it. `status` must count keepers before it calls a zone losable. Replacing keepers without half of the former ones is unsafe. A drain sets `IsLeaving` too. See also safe-zone-holds-most-keepers.
+**Fix.** One node in maintenance stays a keeper while it answers, if the others would need some zone or rack without it. `status` counts keepers. [four-quorums](../four-quorums.md) has the options.
+A draining node is still dropped, since its replicas leave as well.
 
-**Test.** `TestMaintenanceMovesKeepersToOneZone`, which is marked as expected to fail.
+**Cost.** Once that node is stopped, the roll has one silent keeper for 10 to 15 s.
+
+**Test.** `TestServiceOutlastsMaintenanceOfAnyPlaceInEveryLayout`. The scene passed on real processes.

@@ -1,6 +1,6 @@
 # pause-beside-lost-rack: beside a lost rack that `status` called losable, a pause of 3 s stops timestamps until an operator acts
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes of recovery, by a model.
 
@@ -11,8 +11,9 @@ With `CUT=1`, a plain power cut from which those two nodes do not return does th
 
 **Cause.** Any election among voters in doubt marks the log as unproven (`takeFloors`), and `askKeepers` then needs over half of the keepers. But `outlastingAnyPlace` (roll/keepers.go) still gives a rack, or one of two zones, exactly half. Silent keepers are not replaced while the log is unproven. The journal admits this cost for an even number of keepers, but the chooser and `status` were not changed to match.
 
-**A fix, not yet tried.** Leave each of three or more racks under half of the keepers, as is done for zones. Have `status` name `node remove`.
+**Fix.** The chooser and `status` both demand that over half of the keepers are left ([four-quorums](../four-quorums.md)). The warning's remedy names `node remove`.
+[Asking the keepers](regroup-ignores-later-roll.md), which brought this bug, stays as it is.
 
-It is a cost of [asking the keepers](regroup-ignores-later-roll.md). That fix stays, since the bugs that it ended lost confirmed changes.
+**Cost.** This cluster has three keepers in place of four. Two zones that hold about as many replicas still get half each, and `status` calls neither losable.
 
-**Test.** `TestPauseBesideLostRack`, which is marked as expected to fail.
+**Test.** `TestServiceOutlastsWhateverTheReplicasDoInEveryLayout` demands enough keepers for an unproven log. The scene passed on real processes.

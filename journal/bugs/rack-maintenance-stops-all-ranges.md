@@ -1,6 +1,6 @@
 # rack-maintenance-stops-all-ranges: a planned reboot of a large rack stops every range for 10 s
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** Read, and `node show` confirms the seats. Each survivor still has four of its five notaries in that rack. `asNotary` (`internal/placement/seats.go`) treats a draining node as leaving, but not one in maintenance, as the roll does for keepers. `CheckMaintenance` counts only replicas.
 
-**A fix, not yet tried.** `maintenance start` should return only once every staying node has a majority of notaries that stay. Move seats by the usual joint change, never by the shortcut for dead notaries. losable-zone-stops-all-ranges is the unplanned form, and better seats would mend both.
+**Fix.** Seats move, by the usual joint change, if the nodes in maintenance would take a majority with them. `maintenance start` waits for that, and for the keepers.
+It is refused if fewer than two nodes would be left to keep the roll. [four-quorums](../four-quorums.md) has the options.
 
-**Test.** `TestRackMaintenanceStopsAllRanges`, which is marked as expected to fail.
+**Cost.** The command can take some seconds longer, and a node may have three seats during maintenance.
+
+**Tests.** `TestServiceOutlastsMaintenanceOfAnyPlaceInEveryLayout`, `TestNodesInMaintenanceAreNeededUntilTheirSeatsHaveMoved`, `TestMaintenanceWaitsUntilTheNodeIsNoLongerNeededAsANotary`
+and `TestMaintenanceIsRefusedIfNobodyCouldTakeOverTheRoll`. On real processes, the scene's first write then took 0.3 s.

@@ -1,6 +1,6 @@
 # safe-zone-holds-most-keepers: `status` says that a zone can be lost, and its loss stops timestamps
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, not proved. With storage in two zones, `outlastingAnyPlace` (`internal/roll/keepers.go`) leaves the larger one most of the keepers, if it is two or more ahead. The reserve needs west's member too. `judgeLoss` (`internal/api/health/zones.go`) counts only members and replicas.
 
-**A fix, not yet tried.** A zone is losable only if the other keepers can settle a roll. Better, keep most keepers out of any zone that the ranges can spare. Do not shrink the roll's quorum. `NeededZones`, `zoneCaveat` and `Survives.Rack` ignore keepers too.
+**Fix.** Of two zones, the one that holds most of the replicas gets most of the keepers. `status` and `meridian_zone_needed` count keepers. [four-quorums](../four-quorums.md) has the options.
 
-**Test.** `TestSafeZoneHoldsMostKeepers`, which is marked as expected to fail.
+**Cost.** This cluster has five keepers in place of eight.
+
+**Test.** `TestServiceOutlastsWhateverTheReplicasDoInEveryLayout`. On real processes, the scene's cluster then outlasted west.

@@ -1,6 +1,6 @@
 # served-without-a-route: just after `recover`, `status` says that all keys are served while their routes are refused
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read. `availability.isServed` takes a node's list of served ranges, which comes with its first heartbeat. `health.Census.keys` ignores `Unreported`. But after a recovery, `placement.Leader.Route` refuses each range until its own report has come, so no new gateway can use it.
 
-**A fix, not yet tried.** While `HasLatestRoutes` is false, an unreported range is not known to be served. Do not apply that to a plain failover, after which the routes are given at once.
+**Fix.** While the leader may lack routes that an earlier one gave out, a range that has not reported counts as unknown.
 
-**Test.** `TestServedWithoutARoute`, which is marked as expected to fail.
+**Cost.** `status` says UNKNOWN for that long. A plain failover is not affected.
+
+**Test.** `TestAnUnreportedRangeIsServedOnlyIfItsRouteIsGiven`. The scene passed on real processes.

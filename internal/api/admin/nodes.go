@@ -58,6 +58,9 @@ type ExplainedNode struct {
 	// MayLeadMore says that some of its ranges may have yet to report to this leader, so that
 	// Totals.Leaders may be too low.
 	MayLeadMore bool `json:"may_lead_more,omitempty"`
+	// StillNeededAs is empty unless the node is in maintenance, and others have yet to take over
+	// from it as a keeper or a notary.
+	StillNeededAs string `json:"still_needed_as,omitempty"`
 }
 
 // DefaultMaintenance is how long maintenance lasts if it is started through PD's API, which has no

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/query"
 	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/outage"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -44,6 +46,14 @@ func explainNode(r *http.Request, leader *placement.Leader) (any, error) {
 	}
 	explained := admin.ExplainedNode{
 		Node: node, Notaries: seating.Seats, NextNotaries: seating.Next,
+	}
+	switch quorum, err := leader.QuorumNeeding(node.ID); {
+	case err != nil:
+		return nil, err
+	case quorum != nil && quorum.Of == outage.Keepers:
+		explained.StillNeededAs = "a keeper of the roll"
+	case quorum != nil:
+		explained.StillNeededAs = fmt.Sprint("a notary of node ", quorum.Owner)
 	}
 	err = leader.Inspect(r.Context(),
 		func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {

@@ -67,6 +67,9 @@ type Node struct {
 	Evidence placement.Evidence
 	// stopped means that the process is known not to run. See FindStopped.
 	stopped bool
+	// lacksRoutes means that the leader gives out the route of none of this node's ranges until
+	// that range has reported, as after a recovery. No new gateway can use it meanwhile.
+	lacksRoutes bool
 }
 
 func has[ID ~uint64](sorted []uint64, id ID) bool {
@@ -92,7 +95,8 @@ func (p Node) takesNoPartIn(r rangemap.RangeID) bool {
 // SameAs says whether two snapshots of a node agree on its state, place, links and waits. It
 // ignores the list of served ranges, which changes all the time in a healthy cluster.
 func (p Node) SameAs(q Node) bool {
-	if p.State != q.State || p.rack != q.rack || p.zone != q.zone {
+	if p.State != q.State || p.rack != q.rack || p.zone != q.zone ||
+		p.lacksRoutes != q.lacksRoutes {
 		return false
 	}
 	if !p.reporting() || !q.reporting() {
@@ -154,6 +158,7 @@ func NodesOf(
 	nodes := Nodes{}
 	racks := map[string]int{}
 	zones := zoneNumbers{}
+	lacksRoutes := !leader.HasLatestRoutesLocked()
 	for _, n := range v.Nodes() {
 		rack := RackOf(n.Labels)
 		if racks[rack] == 0 {
@@ -167,6 +172,8 @@ func NodesOf(
 			zone:     zones.of(n.Labels["zone"]),
 			addr:     n.Addr,
 			Evidence: leader.Evidence(n.ID),
+
+			lacksRoutes: lacksRoutes,
 		}
 	}
 	return nodes
@@ -260,6 +267,8 @@ func (nodes Nodes) Assess(r *rangemap.Range) Assessment {
 	majority := len(voters)/2 + 1
 	s := Assessment{Availability: Unknown, Short: healthy < len(voters)}
 	switch {
+	case !r.Fresh && isServed(r, voters) && voters[0].lacksRoutes:
+		// Only the gateways that still have its route can use it.
 	case isServed(r, voters):
 		s.Availability = Served
 	case !mayElect(r, voters):

@@ -46,6 +46,12 @@ type Census struct {
 	Unreported int `json:"unreported"`
 	Gaps       int `json:"gaps"`
 	availability.Safety
+	// UnsparedVoters is how many of SpareVoters the keepers or the notaries cannot spare, and
+	// QuorumsNeedRack says that they need some rack.
+	UnsparedVoters  int  `json:"unspared_voters,omitempty"`
+	QuorumsNeedRack bool `json:"quorums_need_rack,omitempty"`
+	// AnyZoneStops is what the loss of even a zone without storage nodes might stop.
+	AnyZoneStops Stopped `json:"any_zone_stops,omitzero"`
 	// Uncounted is how many of the Unknown ranges wait only for a count that is under way.
 	Uncounted int `json:"uncounted,omitempty"`
 	// EvidenceAgeMillis is how old the evidence for Safety may be. A more recent failure may not
@@ -147,6 +153,10 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	if err != nil {
 		return c, err
 	}
+	quorums, err := leader.Quorums()
+	if err != nil {
+		return c, err
+	}
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
 	c.Banned = bansOf(records)
@@ -165,6 +175,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	for i, z := range c.Zones {
 		c.Zones[i].NeededBy = counted.zones.Needing(string(z.Name), nodes)
 	}
+	c.judgeQuorums(quorums)
 	c.Ranges = c.Served + c.Unavailable + c.Unknown
 	c.EvidenceAgeMillis = (availability.MaxEvidenceAge + ch.dialer.Machine.Now() -
 		counted.at).Milliseconds()

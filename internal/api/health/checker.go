@@ -136,6 +136,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.noteUntrustedRelays()
 	o.noteUnlabelled()
 	o.noteZoneBound()
+	o.noteQuorumBound()
 	o.noteBlockedDatagrams()
 	o.noteFormatLevel(leader)
 	return o

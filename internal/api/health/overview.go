@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 // Verdict is the state of a cluster in one word.
@@ -189,34 +190,22 @@ func (o *Overview) spareMembers() int {
 		return 0 // The reserve needs every member.
 	}
 	have, need := o.votes()
-	voters := slices.DeleteFunc(slices.Clone(o.Members), func(m Member) bool { return !m.votes() })
-	spare := 0
-	for spare < have-need && survivesAny(voters, spare+1, need) {
-		spare++
-	}
-	return spare
+	quorum, faults := o.memberQuorum()
+	return faults.Spare(max(have-need, 0), quorum)
 }
 
-// survivesAny says whether, after the loss of any losses voters, some voter still has two-way links
-// to need voters, itself included. It tries every combination, which is cheap for a small group.
-func survivesAny(voters []Member, losses, need int) bool {
-	if losses > 0 {
-		for i := range voters {
-			if !survivesAny(slices.Delete(slices.Clone(voters), i, i+1), losses-1, need) {
-				return false
-			}
-		}
-		return true
+// memberQuorum returns the members' quorum, and their present faults. Both know a member by its
+// index in Members.
+func (o *Overview) memberQuorum() (outage.Quorum, outage.Loss) {
+	_, need := o.votes()
+	quorum := outage.Quorum{Of: outage.Voters, Needed: need}
+	for i := range o.Members {
+		quorum.Machines = append(quorum.Machines, uint64(i))
 	}
-	return slices.ContainsFunc(voters, func(candidate Member) bool {
-		reached := 0
-		for _, m := range voters {
-			if candidate.hears(m) && m.hears(candidate) {
-				reached++
-			}
-		}
-		return reached >= need
-	})
+	return quorum, outage.Loss{
+		IsDown: func(i uint64) bool { return !o.Members[i].votes() },
+		IsCut:  func(i, peer uint64) bool { return !o.Members[i].hears(o.Members[peer]) },
+	}
 }
 
 // keys says whether all keys are served. c is nil if there is no census.
@@ -256,8 +245,9 @@ func (o *Overview) evaluate(now time.Time) {
 		o.Ranges = c.Ranges
 		if o.Keys == availability.Served && c.Unreported == 0 {
 			o.Survives.StoresKnown = true
-			o.Survives.Stores = c.SpareVoters
-			o.Survives.Rack = c.RackBound == 0 && len(c.Unlabelled) == 0 && o.Survives.Members > 0
+			o.Survives.Stores = c.SpareVoters - c.UnsparedVoters
+			needsRack := c.RackBound > 0 || c.QuorumsNeedRack
+			o.Survives.Rack = !needsRack && len(c.Unlabelled) == 0 && o.Survives.Members > 0
 		}
 	}
 	o.judgeZones()

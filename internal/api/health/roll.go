@@ -13,7 +13,8 @@ import (
 )
 
 const rollRemedy = "start the storage nodes, and let the members reach them; if their disks are " +
-	"lost for good, see `meridian range recover --dry-run`; if they have promised a later " +
+	"lost for good, give them up with `meridian node remove`, and if that refuses, see " +
+	"`meridian range recover --dry-run`; if they have promised a later " +
 	"`meridian restore` or `recover`, stop these members, and use that one's, or run it again; " +
 	"if their logs say that they refuse the roll, take a backup, stop the members, and restore it"
 

@@ -26,12 +26,14 @@ type ZoneCensus struct {
 	Leaders int `json:"leaders"`
 	// NeededBy counts the served ranges that might stop without the zone.
 	NeededBy int `json:"needed_by_ranges"`
+	// LossStops is what would lack its keepers or notaries without the zone.
+	LossStops Stopped `json:"loss_stops,omitzero"`
 }
 
 // Loss says whether the cluster would go on serving everything without a zone.
 type Loss string
 
-// A loss is survivable only on evidence, for the members as well as for the ranges.
+// A loss is survivable only on evidence, for members, replicas, keepers and notaries alike.
 const (
 	Survivable   Loss = "survivable"
 	Unsurvivable Loss = "unsurvivable"
@@ -104,16 +106,17 @@ func (o *Overview) findMembersZones() {
 func (o *Overview) judgeZones() {
 	o.findMembersZones()
 	byName := map[zone.Name]*Zone{}
-	needingAny := 0
+	var withoutNodes ZoneCensus
 	if c := o.Census; c != nil {
-		needingAny = c.NeedingAnyZone
+		withoutNodes = ZoneCensus{NeededBy: c.NeedingAnyZone, LossStops: c.AnyZoneStops}
 		for _, counted := range c.Zones {
 			byName[counted.Name] = &Zone{ZoneCensus: counted}
 		}
 	}
 	for _, m := range o.Members {
 		if byName[m.Zone] == nil {
-			byName[m.Zone] = &Zone{ZoneCensus: ZoneCensus{Name: m.Zone, NeededBy: needingAny}}
+			withoutNodes.Name = m.Zone
+			byName[m.Zone] = &Zone{ZoneCensus: withoutNodes}
 		}
 		byName[m.Zone].Members = append(byName[m.Zone].Members, m.Name)
 	}
@@ -140,6 +143,11 @@ func (o *Overview) judgeLoss(z *Zone) (Loss, string) {
 		return Unsurvivable, "timestamps could stop"
 	case z.NeededBy > 0:
 		return Unsurvivable, ranges + " could stop"
+	case z.LossStops.Roll:
+		return Unsurvivable, "timestamps could stop, for want of the roll's keepers"
+	case z.LossStops.isAnything():
+		nodes := words.Count(len(z.LossStops.Nodes), "other storage node")
+		return Unsurvivable, nodes + " would pause, for want of notaries"
 	case !o.electsWithout(z.Name, ""):
 		return UnknownLoss, "some members have no --zone"
 	case hasStorage && !o.Survives.StoresKnown:
@@ -154,11 +162,8 @@ func (o *Overview) electsWithout(zones ...zone.Name) bool {
 	if o.horizon() != "" && slices.ContainsFunc(o.Members, isLost) {
 		return false // The reserve needs every member.
 	}
-	_, need := o.votes()
-	left := slices.DeleteFunc(slices.Clone(o.Members), func(m Member) bool {
-		return !m.votes() || isLost(m)
-	})
-	return survivesAny(left, 0, need)
+	quorum, faults := o.memberQuorum()
+	return !faults.And(func(i uint64) bool { return isLost(o.Members[i]) }).Stops(quorum)
 }
 
 // NeededZones says of each zone whether its loss is known to stop timestamps or some range. It is
@@ -166,7 +171,7 @@ func (o *Overview) electsWithout(zones ...zone.Name) bool {
 func NeededZones(leader leadership.Status, c *Census) map[zone.Name]bool {
 	needed := map[zone.Name]bool{}
 	for _, z := range c.Zones {
-		needed[z.Name] = z.NeededBy > 0
+		needed[z.Name] = z.NeededBy > 0 || z.LossStops.isAnything()
 	}
 	voters := 0
 	up := 0

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -263,6 +265,9 @@ func timeAt(bytes, bytesPerS int64) time.Duration {
 	return time.Duration(min(float64(bytes)/float64(bytesPerS), 1e9)) * time.Second
 }
 
+// ErrReplicasApart is in a refusal that rests on what nodes have said of their links.
+var ErrReplicasApart = errors.New("would be left with replicas that do not hear each other")
+
 // CheckMaintenance refuses maintenance for some nodes if a range would have no majority while they,
 // and all that are in maintenance already, were away.
 func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
@@ -304,6 +309,10 @@ func (p *Planner) CheckMaintenancePart(part, ids []rangemap.NodeID) error {
 				return refused("range %d would be left with %d healthy replicas of %d: "+
 					"end other maintenance, or let repair finish, first",
 					r.ID, c.healthy, c.voters)
+			}
+			if !p.outlastsMaintenance(r.Replicas, c.voters, isChosen) {
+				return fmt.Errorf("%w: range %d %w: mend the link that `meridian status` names, "+
+					"or move one of those replicas, first", ErrRefused, r.ID, ErrReplicasApart)
 			}
 		}
 	}

@@ -69,6 +69,7 @@ type Planner struct {
 	now, surveyedAt time.Duration
 	// These show which reports may be out of date. See outdated.go.
 	hears           func(node, peer rangemap.NodeID) bool
+	isCut           func(node, peer uint64) bool
 	reportsLagUntil time.Duration
 
 	// These describe the storage nodes, as of the last survey.

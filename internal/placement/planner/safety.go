@@ -1,6 +1,11 @@
 package planner
 
-import "github.com/ledgerline/meridian/internal/placement/rangemap"
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/outage"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
 
 // This file has the checks behind two of the promises in docs/promises.md: no step leaves a range
 // without a healthy majority (P4), and no step rests on stale information (P5).
@@ -68,22 +73,43 @@ func (p *Planner) safe(r *rangemap.Range, step Step) bool {
 	case step.Kind == Remove && !replica.Learner && p.healthy(replica):
 		mayBeStopped := p.node(step.Node).Maintenance
 		return isMajority(c.healthy-1, c.voters-1) &&
-			(mayBeStopped || !p.spoilsMaintenance(r, -1, -1))
+			(mayBeStopped || !p.spoilsMaintenance(r, step.Node, -1))
 	}
 	return true
 }
 
-// spoilsMaintenance says whether a range could outlast the stopping of all nodes in maintenance
-// now, but not once it has so many more healthy voters on other nodes, and more voters in all.
-func (p *Planner) spoilsMaintenance(r *rangemap.Range, moreStaying, moreVoters int) bool {
-	c := p.countVoters(r)
-	staying := c.healthy
-	for _, replica := range r.Replicas {
-		if !replica.Learner && p.healthy(replica) && p.node(replica.Node).Maintenance {
-			staying--
+// UseCuts gives the planner a way to ask whether one node has lately said that it does not hear
+// another.
+func (p *Planner) UseCuts(isCut func(node, peer uint64) bool) { p.isCut = isCut }
+
+// outlastsMaintenance says whether the healthy voters among some replicas could make a majority of
+// so many, without the nodes that are in maintenance or are about to be.
+func (p *Planner) outlastsMaintenance(
+	replicas []rangemap.Replica, voters int, isAboutTo map[rangemap.NodeID]bool,
+) bool {
+	healthy := make([]uint64, 0, len(replicas))
+	for _, replica := range replicas {
+		if !replica.Learner && p.healthy(replica) {
+			healthy = append(healthy, uint64(replica.Node))
 		}
 	}
-	return isMajority(staying, c.voters) && !isMajority(staying+moreStaying, c.voters+moreVoters)
+	goesAway := func(node uint64) bool {
+		return p.node(rangemap.NodeID(node)).Maintenance || isAboutTo[rangemap.NodeID(node)]
+	}
+	loss := outage.Loss{IsDown: goesAway, IsCut: p.isCut}
+	return !loss.Stops(outage.Quorum{Of: outage.Voters, Machines: healthy, Needed: voters/2 + 1})
+}
+
+// spoilsMaintenance says whether a range could outlast the stopping of all nodes in maintenance
+// now, but not once it has so many more voters in all, and none on the leaver. That may be 0.
+func (p *Planner) spoilsMaintenance(
+	r *rangemap.Range, leaver rangemap.NodeID, moreVoters int,
+) bool {
+	voters := p.countVoters(r).voters
+	leaves := func(replica rangemap.Replica) bool { return replica.Node == leaver }
+	left := slices.DeleteFunc(slices.Clone(r.Replicas), leaves)
+	return p.outlastsMaintenance(r.Replicas, voters, nil) &&
+		!p.outlastsMaintenance(left, voters+moreVoters, nil)
 }
 
 // swapSpoilsMaintenance is that for a move to a node in maintenance, if its promotion is to remove
@@ -91,7 +117,7 @@ func (p *Planner) spoilsMaintenance(r *rangemap.Range, moreStaying, moreVoters i
 func (p *Planner) swapSpoilsMaintenance(r *rangemap.Range, m *move) bool {
 	leaver, swaps := r.On(p.voterToSwapOut(r, m))
 	return swaps && p.healthy(leaver) && !p.node(leaver.Node).Maintenance &&
-		p.spoilsMaintenance(r, -1, 0)
+		p.spoilsMaintenance(r, leaver.Node, 0)
 }
 
 // isStable says whether a range has just the replicas that its rule asks for, all healthy, and no

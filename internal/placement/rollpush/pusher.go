@@ -29,9 +29,10 @@ const (
 
 // Pusher renews the roll whenever its member leads. It is safe for concurrent use.
 type Pusher struct {
-	member *member.Member
-	dialer port.Dialer
-	caller *caller
+	member  *member.Member
+	dialer  port.Dialer
+	caller  *caller
+	placing *placement.Service
 	// wake ends the pause between two steps.
 	wake chan struct{}
 
@@ -44,11 +45,12 @@ type Pusher struct {
 }
 
 // New returns a Pusher, which does nothing until it is run.
-func New(self *member.Member, dialer port.Dialer) *Pusher {
+func New(self *member.Member, dialer port.Dialer, placing *placement.Service) *Pusher {
 	return &Pusher{
 		member:    self,
 		dialer:    dialer,
 		caller:    newCaller(dialer, self),
+		placing:   placing,
 		wake:      make(chan struct{}, 1),
 		committed: make(chan struct{}),
 	}
@@ -95,6 +97,9 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 		var calls []roll.Call
 		// The state is of this term only if that has outlasted the reading.
 		if contents, ok := log.read(state); ok && p.leads(term) {
+			main, isKnown := p.placing.MainPlaces(term.Fence())
+			contents.Main = main
+			contents.AwaitsMain = !isKnown
 			commit, calls = publisher.Step(p.dialer.Machine.Now(), state, contents)
 		}
 		if commit != nil {

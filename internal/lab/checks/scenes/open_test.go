@@ -96,29 +96,9 @@ func TestKubernetesMembersHaveNoZone(t *testing.T) {
 	play(t, "kubernetes-members-have-no-zone")
 }
 
-func TestLosableRackStopsCluster(t *testing.T) {
-	knownbug.Expect(t, "losable-rack-stops-cluster", "FAULT: ")
-	play(t, "losable-rack-stops-cluster")
-}
-
-func TestLosableZoneStopsAllRanges(t *testing.T) {
-	knownbug.Expect(t, "losable-zone-stops-all-ranges", "FAULT: ")
-	play(t, "losable-zone-stops-all-ranges")
-}
-
-func TestMaintenanceBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "maintenance-beside-cut-link", "FAULT: ")
-	play(t, "maintenance-beside-cut-link")
-}
-
 func TestMaintenanceHangsAfterTwoReboots(t *testing.T) {
 	knownbug.Expect(t, "maintenance-hangs-after-two-reboots", "FAULT: ")
 	play(t, "maintenance-hangs-after-two-reboots")
-}
-
-func TestMaintenanceMovesKeepersToOneZone(t *testing.T) {
-	knownbug.Expect(t, "maintenance-moves-keepers-to-one-zone", "FAULT: ")
-	play(t, "maintenance-moves-keepers-to-one-zone")
 }
 
 func TestMaintenanceStartsRepairOfRebootedNode(t *testing.T) {
@@ -136,11 +116,6 @@ func TestMoveReplacesWrongReplica(t *testing.T) {
 	play(t, "move-replaces-wrong-replica")
 }
 
-func TestPauseBesideLostRack(t *testing.T) {
-	knownbug.Expect(t, "pause-beside-lost-rack", "FAULT: ")
-	play(t, "pause-beside-lost-rack")
-}
-
 func TestPauseDropsVoters(t *testing.T) {
 	knownbug.Expect(t, "pause-drops-voters", "FAULT: ")
 	play(t, "pause-drops-voters")
@@ -149,11 +124,6 @@ func TestPauseDropsVoters(t *testing.T) {
 func TestQuietGatewayStaysAbroad(t *testing.T) {
 	knownbug.Expect(t, "quiet-gateway-stays-abroad", "FAULT: ")
 	play(t, "quiet-gateway-stays-abroad")
-}
-
-func TestRackMaintenanceStopsAllRanges(t *testing.T) {
-	knownbug.Expect(t, "rack-maintenance-stops-all-ranges", "FAULT: ")
-	play(t, "rack-maintenance-stops-all-ranges")
 }
 
 func TestRaisedBudgetIgnored(t *testing.T) {
@@ -169,16 +139,6 @@ func TestRebuildBesideCutLink(t *testing.T) {
 func TestRenewalByWrongAuthority(t *testing.T) {
 	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
 	play(t, "renewal-by-wrong-authority")
-}
-
-func TestSafeZoneHoldsMostKeepers(t *testing.T) {
-	knownbug.Expect(t, "safe-zone-holds-most-keepers", "FAULT: ")
-	play(t, "safe-zone-holds-most-keepers")
-}
-
-func TestServedWithoutARoute(t *testing.T) {
-	knownbug.Expect(t, "served-without-a-route", "FAULT: ")
-	play(t, "served-without-a-route")
 }
 
 func TestSlowAlertPagesHealthyZones(t *testing.T) {
