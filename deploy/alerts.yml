@@ -43,7 +43,12 @@ groups:
           summary: "The Raft term changed {{ $value }} times in 15 minutes."
           runbook: docs/runbooks.md#meridianfrequentelections
       - alert: MeridianSlowTimestamps
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(meridian_frontend_wait_seconds_bucket[2m]))) > 0.025
+        # Every wait includes a round trip to a majority, and the buckets may show it as twice as long.
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le) (rate(meridian_frontend_wait_seconds_bucket[2m]))) > 0.025
+          unless
+          histogram_quantile(0.99, sum by (instance, le) (rate(meridian_frontend_wait_seconds_bucket[2m])))
+          <= 0.025 + 2 * max by (instance) (meridian_frontend_usual_round_trip_seconds)
         for: 5m
         labels: {severity: page}
         annotations:

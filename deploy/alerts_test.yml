@@ -183,3 +183,22 @@ tests:
             exp_annotations:
               summary: Garbage collection is 1h 20m 0s overdue.
               runbook: docs/runbooks.md#meridiangcstuck
+  - name: a frontend is slow only beyond what its distance explains
+    interval: 1m
+    input_series:
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="far",le="0.0256"}', values: 0x10}
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="far",le="0.0512"}', values: 0+600x10}
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="far",le="+Inf"}', values: 0+600x10}
+      - {series: 'meridian_frontend_usual_round_trip_seconds{instance="far"}', values: 0.03x10}
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="near",le="0.0256"}', values: 0x10}
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="near",le="0.0512"}', values: 0+600x10}
+      - {series: 'meridian_frontend_wait_seconds_bucket{instance="near",le="+Inf"}', values: 0+600x10}
+      - {series: 'meridian_frontend_usual_round_trip_seconds{instance="near"}', values: 0.002x10}
+    alert_rule_test:
+      - alertname: MeridianSlowTimestamps
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: near}
+            exp_annotations:
+              summary: The frontend at near holds requests for 50.94ms at p99.
+              runbook: docs/runbooks.md#meridianslowtimestamps

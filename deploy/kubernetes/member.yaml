@@ -25,6 +25,7 @@ spec:
             - serve
             - --log-format=json
             - --name=NAME
+            - --zone=ZONE
             - --data=/data/member
             - --listen=0.0.0.0:2379
             - --peers=member-a=member-a-0.member.meridian.svc:2379,member-b=member-b-0.member.meridian.svc:2379,member-c=member-c-0.member.meridian.svc:2379

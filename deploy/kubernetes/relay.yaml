@@ -24,6 +24,7 @@ spec:
           args:
             - relay
             - --log-format=json
+            - --zone=ZONE
             - --listen=0.0.0.0:2390
             - --advertise=NAME-0.relay.meridian.svc:2390
           env:

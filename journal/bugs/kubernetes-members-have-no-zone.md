@@ -1,6 +1,6 @@
 # kubernetes-members-have-no-zone: the Kubernetes files give members and relays no `--zone`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -13,7 +13,8 @@ By reading, `InZone` and `member prefer --zones` then have nothing to go by, and
 
 **Cause.** `deploy/kubernetes/member.yaml` and `relay.yaml` use ZONE only in `nodeSelector`. Proved for members: adding the flag passes.
 
-**A fix, not yet tried.** Pass the zone to both.
-A rollback with `kubectl set image` keeps the arguments, and 0.1.1 has no such flag. An environment variable would avoid that.
+**Fix.** Both files pass `--zone`.
 
-**Test.** `TestKubernetesMembersHaveNoZone`, which is marked as expected to fail.
+**Cost.** 0.1.1 has no such flag. A cluster that upgrades from it keeps its StatefulSets, so it can still roll back, and adds the flag after finalizing.
+
+**Test.** `TestEveryKubernetesProcessIsToldItsZone`. The scene passed on real processes.

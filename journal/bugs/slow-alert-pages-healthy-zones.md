@@ -1,6 +1,6 @@
 # slow-alert-pages-healthy-zones: `MeridianSlowTimestamps` pages for good on a healthy 2+2+1 cluster
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -15,8 +15,9 @@ The runbook blames that machine's CPU or a full link.
 
 **Cause.** `deploy/alerts.yml` compares each frontend's wait with a fixed 25 ms. That wait includes the round trip to a majority. Proved with `promtool`.
 
-**A fix, not yet tried.** Alert on the wait beyond the frontend's usual round trip to a majority, and say so in the runbook.
-Raising the limit for all would hide a slow frontend in one site.
-The buckets double, so three sites 20 ms apart should page too: waits of 12.8 to 25.6 ms give a p99 of 25.5 ms. That was only computed.
+**Fix.** Each frontend exports its usual round trip to the nearest majority, and the alert allows twice that on top of the 25 ms. The factor is for the histogram, whose buckets double.
+Raising the limit for all would have hidden a slow frontend in one site.
 
-**Test.** `TestSlowAlertPagesHealthyZones`, which is marked as expected to fail.
+**Cost.** A frontend 30 ms away pages only above 85 ms. Links that are slow in every round trip for 30 to 60 minutes come to count as distant.
+
+**Tests.** `TestTheUsualRoundTripIsThatOfTheNearestMajority`, and a case in `deploy/alerts_test.yml`.

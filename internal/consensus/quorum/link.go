@@ -1,6 +1,9 @@
 package quorum
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A link counts as silent once this many polls in a row are unanswered. Fewer are ordinary
@@ -35,6 +38,26 @@ type Link struct {
 // Loss is the fraction of polls that got no reply, whichever way they were lost.
 func (l Link) Loss() float64 {
 	return float64(l.Lost) / max(float64(l.Lost)+float64(l.Answered), 1)
+}
+
+// UsualToMajority is the usual round trip to the nearest majority of the members that answer, or 0
+// if too few do. A frontend that is a member's has no link to that member, and needs none.
+func UsualToMajority(links []Link, isMember bool) time.Duration {
+	var trips []time.Duration
+	if isMember {
+		trips = append(trips, 0)
+	}
+	majority := (len(trips)+len(links))/2 + 1
+	for _, l := range links {
+		if l.Usual > 0 && l.Silent <= outageAfter {
+			trips = append(trips, l.Usual)
+		}
+	}
+	if len(trips) < majority {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[majority-1]
 }
 
 // link measures the way to one member and back.

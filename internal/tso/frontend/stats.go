@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // counters are a loop's totals. They are updated once for a batch, not for each request.
@@ -50,6 +51,13 @@ func (fe *Frontend) Stats() Stats {
 		s.ThroughXDP += l.counters.throughXDP.Load()
 	}
 	return s
+}
+
+// UsualRoundTrip is how long a quorum check must take here, by distance alone.
+func (fe *Frontend) UsualRoundTrip() time.Duration {
+	fe.reporter.sending.Lock()
+	defer fe.reporter.sending.Unlock()
+	return quorum.UsualToMajority(fe.reporter.last.Links, fe.config.Member != nil)
 }
 
 // Waits is the histogram of how long the oldest request of each batch was held.

@@ -62,3 +62,13 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 		t.Errorf("%d runbooks for %d alerts", written, len(alerts))
 	}
 }
+
+// Without that, neither status nor MeridianZoneNeeded knows what a zone's loss would stop.
+func TestEveryKubernetesProcessIsToldItsZone(t *testing.T) {
+	for _, role := range []string{"member", "relay", "store"} {
+		manifest := readFile(t, "deploy/kubernetes/"+role+".yaml")
+		if !regexp.MustCompile(`- "?--(labels=)?zone=ZONE\b`).MatchString(manifest) {
+			t.Errorf("no argument tells a %s its zone", role)
+		}
+	}
+}

@@ -91,11 +91,6 @@ func TestHealthyWithExtraVoter(t *testing.T) {
 	play(t, "healthy-with-extra-voter")
 }
 
-func TestKubernetesMembersHaveNoZone(t *testing.T) {
-	knownbug.Expect(t, "kubernetes-members-have-no-zone", "FAULT: ")
-	play(t, "kubernetes-members-have-no-zone")
-}
-
 func TestMaintenanceHangsAfterTwoReboots(t *testing.T) {
 	knownbug.Expect(t, "maintenance-hangs-after-two-reboots", "FAULT: ")
 	play(t, "maintenance-hangs-after-two-reboots")
@@ -139,11 +134,6 @@ func TestRebuildBesideCutLink(t *testing.T) {
 func TestRenewalByWrongAuthority(t *testing.T) {
 	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
 	play(t, "renewal-by-wrong-authority")
-}
-
-func TestSlowAlertPagesHealthyZones(t *testing.T) {
-	knownbug.Expect(t, "slow-alert-pages-healthy-zones", "FAULT: ")
-	play(t, "slow-alert-pages-healthy-zones")
 }
 
 func TestStockStartBesideCutLeader(t *testing.T) {
