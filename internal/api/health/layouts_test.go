@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/outage"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/roll"
@@ -232,7 +233,7 @@ func (f *fleet) checkStatus() {
 		}
 		isCalledLosable := slices.Contains(o.ZonesWhoseLossIs(Survivable), zone.Name(place.Zone))
 		if isCalledLosable != (stops == "") {
-			f.Fatalf("in %v, %v stops %q, and status says %+v", f.layout, place, stops, o.Zones)
+			f.Errorf("in %v, %v stops %q, and status says %+v", f.layout, place, stops, o.Zones)
 		}
 	}
 	hasFiveOfEach := len(f.ledger.Latest.Keepers) >= 5
@@ -241,7 +242,7 @@ func (f *fleet) checkStatus() {
 	}
 	if o.Survives.Rack != outlastsRacks || (o.Survives.Stores == 2) != hasFiveOfEach ||
 		o.Survives.Stores == 0 {
-		f.Fatalf("in %v, status wrongly says %+v", f.layout, o.Survives)
+		f.Errorf("in %v, status wrongly says %+v", f.layout, o.Survives)
 	}
 }
 
@@ -278,5 +279,31 @@ func TestServiceOutlastsMaintenanceOfAnyPlaceInEveryLayout(t *testing.T) {
 				t.Errorf("in %v, a zone is needed while %v is in maintenance, but runs", l, place)
 			}
 		}
+	}
+}
+
+func TestEachRuleOfTheFourQuorumsIsMissedWhenRemoved(t *testing.T) {
+	for name, m := range map[string]mutant.Mutant{
+		"an unproven log needs over half": {
+			File: "internal/roll/roll.go", Old: "max(r.needed(list), toProve)",
+			New: "min(r.needed(list), toProve)", Says: "stops the roll",
+		},
+		"three seats may be better than five": {
+			File: "internal/seats/choose.go", Old: "if pausesLess &&",
+			New: "if false && pausesLess &&", Says: "which has the seats",
+		},
+		"a node in maintenance may stay a keeper": {
+			File: "internal/roll/keepers.go", Old: "if fewest == 0 {", New: "if fewest >= 0 {",
+			Says: "is in maintenance, but runs",
+		},
+		"status counts keepers and notaries": {
+			File: "internal/api/health/overview.go", Old: " || c.QuorumsNeedRack", New: "",
+			Says: "status wrongly says",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.CaughtBy(t, "./internal/api/health", "^TestServiceOutlasts")
+		})
 	}
 }
