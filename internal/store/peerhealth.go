@@ -166,8 +166,6 @@ func (n *node) checkNodes() {
 		}
 	}
 	for node := range changed {
-		for _, r := range n.resting.sharedWith(node) {
-			n.reviewQuiescence(r)
-		}
+		n.reviewSharedWith(node)
 	}
 }

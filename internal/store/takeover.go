@@ -114,7 +114,7 @@ func (n *node) vouchFor(r *replica) (described rangemap.Range, ok bool) {
 	delete(n.confirmation.withheld, r)
 	described.Bytes += int64(r.reportedStoredBytes.Load())
 	r.reportedTo = n.fence
-	if r.hasOwnDownTime() {
+	if n.hasOwnDownTime(r) {
 		n.reports.add(r)
 	}
 	return described, true
@@ -122,9 +122,9 @@ func (n *node) vouchFor(r *replica) (described rangemap.Range, ok bool) {
 
 // hasOwnDownTime says whether one of r's replicas is down although its node is alive. Such a range
 // needs a report of its own, because a digest gives only one down time for each node.
-func (r *replica) hasOwnDownTime() bool {
-	return r.group != nil && slices.ContainsFunc(r.Region.Peers, func(p *metapb.Peer) bool {
-		return r.group.followers[p.Id].isDown()
+func (n *node) hasOwnDownTime(r *replica) bool {
+	return slices.ContainsFunc(r.Region.Peers, func(p *metapb.Peer) bool {
+		return (r.group != nil && r.group.followers[p.Id].isDown()) || n.isLeftBehind(r, p)
 	})
 }
 

@@ -104,7 +104,7 @@ func (n *node) awaitsWaking(r *replica) bool {
 }
 
 // wakeScheduled wakes some of the replicas that wait for it. It leaves quiesced those that have no
-// live majority, since nothing can be done for them until a node returns.
+// live majority or are cut off from their leader, since they can do nothing until that changes.
 func (n *node) wakeScheduled() {
 	room := n.waking.tick(n.now, len(n.groups.toWake) > 0)
 	if n.notaries.MustAbstain() {
@@ -118,7 +118,8 @@ func (n *node) wakeScheduled() {
 		if n.mustAbstain(r) {
 			continue
 		}
-		isDue := n.hasReplica(r) && r.group == nil && !r.mayStayQuiesced && r.Majority(n.alive)
+		isDue := n.hasReplica(r) && r.group == nil && !r.mayStayQuiesced && r.Majority(n.alive) &&
+			!n.isLedBeyondReach(r)
 		if isDue && !n.peersHaveRoom(r) {
 			passedOver++
 			continue

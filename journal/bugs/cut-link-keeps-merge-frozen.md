@@ -1,6 +1,6 @@
 # cut-link-keeps-merge-frozen: one cut link during a merge stops the source range until the link is back
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** `driveMerge` in internal/store/merge.go (read). The target's leader commits Abandon with the third node. Only the source's leader proposes Thaw, and only once its own replica of the target has applied Abandon. That replica is cut off from its leader. The third node knows of Abandon, but does not lead the source. Neither leader steps down.
 
-**A fix, not yet tried.** A frozen source must thaw while a majority knows of Abandon. Let such a replica tell the source's leader, or take the lead. Thawing on a timer is unsafe: the target may have committed Absorb. Release likewise waits for the source's replica on the target leader's node.
+**Fix.** Every replica of an abandoned merge tells the leader whose turn it is how far it has come (`tellOfUndoing`). One that has applied Abandon tells the source's leader, which thaws. One whose source has thawed tells the target's leader, which releases. Each says only what it has applied, and would have acted on if it led. The second message is needed too: without it the target served, but could never again be split, moved or repaired during the cut.
 
-**Test.** `TestCutLinkKeepsMergeFrozen`, which is marked as expected to fail.
+**Not taken.** Thawing on a timer lets the source serve keys that the target has absorbed, as `merge/thaw-on-a-timer` in the model shows.
+
+**Cost.** Two new kinds of message, which older nodes ignore. So the fix needs both the teller and the leader to be upgraded. A stolen certificate of one of the ranges' nodes can send them falsely, but could already pose as either range's leader.
+
+**Tests.** `TestSimulatorBesideACutLink` cuts one link amid merges, and judges the run while it is still cut. On the old code, of its first 20 failing seeds, three had a key that could not be written, and three a merge that did not end. `spec/merge.pml` fails without either message.

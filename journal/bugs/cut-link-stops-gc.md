@@ -1,6 +1,6 @@
 # cut-link-stops-gc: one cut link and one abandoned lock stop garbage collection everywhere
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** internal/store/primary/thirdnode.go, `mayBePassedOn`; read. `AskOutcome` goes round the cut, and hears "undecided". `AskExpire` would decide the transaction, but is only sent directly.
 
-**A fix, not yet tried.** Every question that collection depends on must go round a cut link. Keep the limit on expiries for each sender. Rolling the lock back without its primary's verdict would tear transactions. `AskIsForgotten` is not passed on either.
+**Fix.** Every question goes round a cut link, so `mayBePassedOn` is gone. It still makes one hop at most. The node that passes an expiry on charges it to its sender's limit.
 
-**Test.** `TestCutLinkStopsGC`, which is marked as expected to fail.
+**Cost.** The leader charges that expiry to the node that passed it on. So a stolen certificate can cause 20 expiries a second through each follower, besides its own 20.
+
+**Test.** `TestEveryQuestionGoesRoundACutLink`.

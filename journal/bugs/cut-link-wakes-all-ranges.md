@@ -1,6 +1,6 @@
 # cut-link-wakes-all-ranges: one cut link between storage nodes keeps thousands of idle ranges awake
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,14 @@
 
 **Cause.** A follower that does not hear its leader's node is woken (`reviewQuiescence`, internal/store/quiesce.go). It has a live majority, so `tickFollower` (group.go) never quiesces it. `replaceLeader` campaigns every 300 ms. The third replica hears the leader and refuses, but is woken, and wakes the leader. Nothing ends that while the link is cut. Read, and the symptoms match.
 
-**A fix, not yet tried.** A follower whose peers still follow the leader should rest, until something changes between the nodes. It must still wake when that leader really dies, and a write must still reach it. Ignoring pre-votes while quiesced would prevent elections.
+**Fix.** internal/store/cutlink.go. A node that has lost a leader's node for 2 s asks its other peers, once a second, whether they reach it. A follower quiesces while too few of its voters have lost that node for an election to be won. It wakes when an answer changes or lapses, when the link is back, and at any Raft message. That is one message for each pair of nodes, and none for each range. A peer that is heard but does not hear counts as lost too, and a leader no longer stays awake for it.
 
-**Test.** `TestCutLinkWakesAllRanges`, which is marked as expected to fail.
+**What failed.** The first version went only by the leader that the follower names. The simulator at once showed replicas that name none, because they had led or voted just as the link failed. So a replica that is asked for a pre-vote now says whom it follows.
+
+**Not taken.** Moving every leader to the third node would keep all replicas current. But it would outdate thousands of routes, and put all the load of a small cluster on one node.
+
+**Cost.** Three new kinds of message, which older nodes ignore. If the leader dies during the cut, a resting follower can learn of that a second late, unless a peer or a client wakes it first.
+
+**What is left.** A node that has missed a split or a merge across the cut cannot take the resulting range until the link is back. That range, or its leftover, can stay awake until then.
+
+**Tests.** `TestSimulatorBesideACutLink` demands rest, and on the old code 14 of its first 20 failing seeds had none. `TestAFollowerThatRestsBesideACutLinkReplacesADeadLeader` and `TestAFollowerThatRestsBesideACutLinkCatchesUpAfterIt` end the rest.

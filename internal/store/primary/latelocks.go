@@ -97,13 +97,13 @@ func (a *Asker) findLeader(ctx context.Context, key []byte) (uint64, error) {
 func (a *Asker) answerAboutTxn(
 	ctx context.Context, from uint64, kind byte, question []byte,
 ) ([]byte, error) {
-	if kind == wire.AskExpire && !a.quotaOf(ctx, from).expiries.Allow() {
-		return answerNo, nil
-	}
 	q := Question{Kind: kind, isPassedOn: kind == wire.AskYourLeader}
 	if q.isPassedOn && len(question) > 0 {
 		q.Kind = question[0]
 		question = question[1:]
+	}
+	if q.Kind == wire.AskExpire && !a.quotaOf(ctx, from).expiries.Allow() {
+		return answerNo, nil
 	}
 	primary, err := wire.ReadNumbers(question, q.numbers()...)
 	if err != nil {

@@ -1,9 +1,9 @@
 package primary
 
 // Two nodes that share no range have no reason to notice a cut link between them, and no leader
-// moves for it. So a question that a request of client-go depends on is also sent round that link,
-// through another replica of the primary key's range. Such a replica could pose as the range's
-// leader in any case, so believing it gives a thief nothing new.
+// moves for it. So every question is also sent round that link, through another replica of the
+// primary key's range. Such a replica could pose as the range's leader in any case, so believing it
+// gives a thief nothing new.
 
 import (
 	"context"
@@ -26,14 +26,9 @@ const (
 	followerPatience = 800 * time.Millisecond
 )
 
-// mayBePassedOn is false for the questions that only clear old locks away.
-func (q *Question) mayBePassedOn() bool {
-	return q.Kind == wire.AskOutcome || q.Kind == wire.AskRaise
-}
-
 // AskAboutTxn returns the first answer that comes from a leader, directly or through a follower.
 func (a *Asker) AskAboutTxn(ctx context.Context, leader uint64, q Question) ([]byte, error) {
-	if leader == a.Self || !q.mayBePassedOn() {
+	if leader == a.Self {
 		return a.AskDirectly(ctx, leader, q)
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -86,9 +81,10 @@ func (a *Asker) askThroughFollowers(ctx context.Context, leader uint64, q Questi
 }
 
 // passOn puts another node's question to the leader of a range of which this node has a replica.
+// A question makes one such hop at most.
 func (a *Asker) passOn(ctx context.Context, q Question) ([]byte, error) {
 	_, leader, err := a.Locate(ctx, keycodec.Encode([]byte(q.Primary)))
-	if err != nil || leader == 0 || !q.mayBePassedOn() {
+	if err != nil || leader == 0 || q.Kind == wire.AskYourLeader {
 		return nil, errors.Join(errors.New("the question cannot be passed on"), err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, followerPatience)

@@ -98,6 +98,21 @@ const (
 	KindChallengeMet
 )
 
+const (
+	// KindDoYouReach is between nodes, and its body lists nodes that the sender does not reach.
+	// KindReached lists those of them that the receiver does. See store/cutlink.go.
+	KindDoYouReach Kind = iota + 80
+	KindReached
+	// KindLedFrom answers a pre-vote. Index is the node of the leader that the sender follows.
+	KindLedFrom
+	// KindAbandoned tells the leader of a merge's source that the sender's replica of the target
+	// has applied the Abandon. Its body is the rangedesc.Merge.
+	KindAbandoned
+	// KindThawed tells the leader of a merge's target that the sender's replica of the source is
+	// past the epoch at which it could freeze. Index is the attempt.
+	KindThawed
+)
+
 // KindQuestion is between nodes, and its Index is a nonce. KindAnswer has the same Index,
 // and the question's hash for its Floor. See primary/asking.go.
 const (

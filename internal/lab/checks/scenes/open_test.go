@@ -16,21 +16,6 @@ func TestCrashLoopGoesUnnoticed(t *testing.T) {
 	play(t, "crash-loop-goes-unnoticed")
 }
 
-func TestCutLinkKeepsMergeFrozen(t *testing.T) {
-	knownbug.Expect(t, "cut-link-keeps-merge-frozen", "FAULT: ")
-	play(t, "cut-link-keeps-merge-frozen")
-}
-
-func TestCutLinkStopsGC(t *testing.T) {
-	knownbug.Expect(t, "cut-link-stops-gc", "FAULT: ")
-	play(t, "cut-link-stops-gc")
-}
-
-func TestCutLinkWakesAllRanges(t *testing.T) {
-	knownbug.Expect(t, "cut-link-wakes-all-ranges", "FAULT: ")
-	play(t, "cut-link-wakes-all-ranges")
-}
-
 func TestDrainAcceptedWithoutRoom(t *testing.T) {
 	knownbug.Expect(t, "drain-accepted-without-room", "FAULT: ")
 	play(t, "drain-accepted-without-room")

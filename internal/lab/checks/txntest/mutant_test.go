@@ -93,7 +93,7 @@ func TestMutantsOfTheServersAreCaught(t *testing.T) {
 			"internal/placement/admission.go", "l.FormatLevel() >= refusalLevel && ", "", remedy},
 		"no question goes round a cut link": {oneLink + "/TLS",
 			"internal/store/primary/thirdnode.go",
-			"if leader == a.Self || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
+			"if leader == a.Self {", "if true {", "the cut has stopped"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			binary := mutant.Binary(t, mutant.Edit{File: m.file, Old: m.old, New: m.new})
