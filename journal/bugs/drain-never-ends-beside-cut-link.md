@@ -1,6 +1,6 @@
 # drain-never-ends-beside-cut-link: a drain retries the same cut link, though another replica could send the copy
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** Read, and borne out by the control. Only leaders send copies. `abandon` (`internal/placement/planner/move.go`) blames only the target. Neither `refusal` nor `leaderNeed` asks `hears`, so the lead never moves.
 
-**A fix, not yet tried.** When a copy is stuck and no other target exists, pass the lead to a voter that reaches the target. This matters most for a repair. A drain might instead be refused, since it leaves two voters apart.
+**Fix.** internal/placement/planner/cutlink.go. Heartbeats already list the peers that a node does not hear. If a copy's two ends are apart and no other target exists, the move passes the lead to a voter that reaches all replicas, once, and the copy goes on from there. A repair that has another target takes that at once. The choice of the next leader, balance, heat and a rule's preference then keep the lead away from both ends, or a replica would be lost again.
 
-**Test.** `TestDrainNeverEndsBesideCutLink`, which is marked as expected to fail.
+**Found on the way.** In the simulator, disk balance tried the cut link again every two minutes, and each failure kept other copies from the target for a minute. Balance and heat now pass over a node that is known to be apart from the range's others.
+
+**Cost.** Such a range ends with two voters that do not reach each other, so it stops if its leader dies before the link is back. Two nodes that share no range do not know of their cut, so a first copy between them is still tried.
+
+**Tests.** `TestOneCutLinkStopsNoDrainAndNoRepair` and `TestBalanceComesToRestBesideACutLink`, with the placement simulator's new command `sever`.

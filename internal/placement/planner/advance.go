@@ -128,7 +128,7 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 	// reservation refuses to start the copy.
 	needsReservation := m.reservation == nil || m.reservation.source.ID != r.Leader ||
 		(!added && r.Bytes > m.reservation.BytesInFlight)
-	switch {
+	switch sender := p.senderRoundCut(r, m); {
 	case m.abandoned && !added:
 		// The command that adds the learner may still be on its way, or the report that it was
 		// carried out. So if one was sent, wait until the deadline for the learner to appear.
@@ -142,6 +142,10 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return p.promoteStep(r, m, step), false
 	case !p.commandable(r), added && p.now < m.settlesAt:
 		return Step{}, false
+	case sender != nil:
+		step.Kind = Transfer
+		step.Node = sender.ID
+		return step, false
 	case needsReservation && added && (!source.Fresh || p.mayHideCopies(source)):
 		// The copy may be running, and is charged as part of all that its source is assumed to
 		// send. Or it may be paused, with a size of its own. The source's first heartbeat will

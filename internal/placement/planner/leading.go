@@ -81,6 +81,8 @@ func (p *Planner) leaderNeed(r *rangemap.Range, rule *rule) need {
 		return wants(Transfer, Reason{Cause: LeaderBarred, Node: leader.ID}, 0, next.ID)
 	case !next.fit() || rule.leaderRank(next) >= rule.leaderRank(leader):
 		// The best follower is no better.
+	case p.wouldLoseReplica(r, next):
+		// A preference is not worth a replica.
 	case p.copiesSlowly(next) && p.lacksReplicas(r):
 		wait = recheckAfter // fasterSender would take the lead away again.
 	case p.untilSettled(next) > 0:
@@ -107,11 +109,11 @@ func (p *Planner) untilSettled(n *node) time.Duration {
 	return n.returnedAt[1] + min(p.policy.Settings.RepairWait/10, longestSettling) - p.now
 }
 
-// ranksAllow says whether a rule lets balance or heat pass a range's lead to a node.
+// ranksAllow says whether the rule and the links let balance or heat pass the lead to a node.
 func (p *Planner) ranksAllow(r *rangemap.Range, to *node) bool {
 	rule := p.rules.at(r.Start)
 	gain := rule.leaderRank(p.node(r.Leader)) - rule.leaderRank(to)
-	return gain == 0 || (gain > 0 && p.untilSettled(to) <= 0)
+	return (gain == 0 || (gain > 0 && p.untilSettled(to) <= 0)) && !p.wouldLoseReplica(r, to)
 }
 
 // mayStartLight says whether the first task in a node's lightQueue may have its turn.
@@ -133,6 +135,7 @@ func (p *Planner) bestNextLeader(r *rangemap.Range) (best *node) {
 	isBetter := func(a, b *node) bool {
 		return cmp.Or(
 			cmp.Compare(rule.standingOf(a), rule.standingOf(b)),
+			trueFirst(!p.wouldLoseReplica(r, a), !p.wouldLoseReplica(r, b)),
 			trueFirst(p.now >= a.backoffUntil, p.now >= b.backoffUntil),
 			cmp.Compare(rank(a), rank(b)),
 			trueFirst(!p.pins.wasMovedOff(r.ID, a), !p.pins.wasMovedOff(r.ID, b)),

@@ -49,6 +49,7 @@ const (
 	Removed        Cause = "removed"
 	RecentlyFailed Cause = "shunned"
 	SlowCopies     Cause = "slow-copies"
+	CutLink        Cause = "cut-link"
 	Throttled      Cause = "throttled"
 	Underused      Cause = "underused"
 	HasReplica     Cause = "has-replica"
@@ -137,6 +138,7 @@ var wording = map[Cause]string{
 	Removed:        "node {node} has been removed",
 	RecentlyFailed: "a copy to node {node} got stuck lately",
 	SlowCopies:     "node {node} copies far more slowly than the others",
+	CutLink:        "node {node} does not reach another of the range's nodes",
 	Throttled:      "the copies of node {node} are slowed down, since they delay its clients",
 	Underused:      "node {node} is emptier than the rest",
 	Outrun: "the request was dropped, " +

@@ -110,6 +110,9 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 	case p.fullness(n)+n.diskShare(v.Bytes) > limit:
 		return refuse(DiskFull)
 	}
+	if v.optional && p.isApartFrom(v, n) {
+		return refuse(CutLink)
+	}
 	for _, other := range v.staying {
 		if v.rule.level >= 0 && n.shares(v.rule.level, other) {
 			return Reason{Cause: SameDomain, Node: other.ID}

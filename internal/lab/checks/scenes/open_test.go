@@ -21,11 +21,6 @@ func TestDrainAcceptedWithoutRoom(t *testing.T) {
 	play(t, "drain-accepted-without-room")
 }
 
-func TestDrainNeverEndsBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "drain-never-ends-beside-cut-link", "FAULT: ")
-	play(t, "drain-never-ends-beside-cut-link")
-}
-
 func TestDrainRefusedBesideSilentZone(t *testing.T) {
 	knownbug.Expect(t, "drain-refused-beside-silent-zone", "FAULT: ")
 	play(t, "drain-refused-beside-silent-zone")

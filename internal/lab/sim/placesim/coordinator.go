@@ -61,6 +61,7 @@ func (w *World) beginTerm() {
 		c.ranges.Backdate(id, silence)
 	}
 	c.planner = planner.New(c.ranges, w.policy, w.Seed+c.term)
+	w.tellOfLinks()
 	if c.handoff != nil && w.now-c.stopped < handoffLifetime {
 		c.planner.Inherit(*c.handoff, w.now-c.stopped)
 	}
@@ -182,6 +183,8 @@ func (w *World) reportOf(r *keyRange) rangemap.Range {
 		}
 		if since, down := replica.downSince(); down && w.now-since >= noticeAfter {
 			report.Replicas[i].DownSeconds = uint32((w.now - since) / time.Second)
+		} else if apart := w.apartFor(r, r.leader, replica.node); apart >= noticeAfter {
+			report.Replicas[i].DownSeconds = uint32(apart / time.Second)
 		}
 	}
 	return report

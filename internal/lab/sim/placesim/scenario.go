@@ -26,6 +26,7 @@ type language struct {
 
 	Kill        killCmd        `cmd:"" help:"Kill nodes, or one replica on a node that lives on."`
 	Cut         cutCmd         `cmd:"" help:"Cut nodes off from the coordinator, and not from each other."`
+	Sever       severCmd       `cmd:"" help:"Cut the link between two nodes."`
 	Revive      reviveCmd      `cmd:"" help:"Bring nodes back, with their data."`
 	Wipe        wipeCmd        `cmd:"" help:"Start nodes again on empty directories."`
 	Remount     remountCmd     `cmd:"" help:"Start wiped nodes on their own disks after all."`

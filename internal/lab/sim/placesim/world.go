@@ -59,6 +59,8 @@ type World struct {
 	unreported map[*node][]*keyRange
 
 	noise noise
+	// severed is nil unless a link between two nodes is cut.
+	severed *severedLink
 
 	coordinator   coordinator
 	commandDelays commandDelays

@@ -1,0 +1,38 @@
+package placesim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Node 3 must be emptied. The only spare is node 4, which does not reach node 1.
+func TestOneCutLinkStopsNoDrainAndNoRepair(t *testing.T) {
+	for _, event := range []string{"drain", "kill"} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(event, " ", seed), func(t *testing.T) {
+				w := play(t, seed, "cluster --nodes 3 --racks 3 --ranges 24 --uneven 0 --load 0")
+				w.then(t, "run 2s\nadd --new-racks 1\nsever --node 1,4\nrun 5s\n%s --node 3", event)
+				if !w.runUntil(10*time.Minute, func() bool { return w.nodes[2].replicas == 0 }) {
+					t.Fatalf("node 3 still has %d replicas", w.nodes[2].replicas)
+				}
+				w.then(t, "run 10m\nexpect still --for 1h")
+				for _, r := range w.ranges {
+					if w.apartFor(r, r.leader, w.nodes[0])+w.apartFor(r, r.leader, w.nodes[3]) > 0 {
+						t.Errorf("range %d is led from one end of the cut link", r.id)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestBalanceComesToRestBesideACutLink(t *testing.T) {
+	for seed := range uint64(5) {
+		w := play(t, seed, "cluster --nodes 3 --racks 3 --ranges 24 --uneven 0 --load 0")
+		w.then(t, "add --new-racks 1\nsever --node 1,4\nrun 2h\nexpect still --for 1h")
+		if w.nodes[3].replicas == 0 {
+			t.Errorf("seed %d: the new node has got no replica", seed)
+		}
+	}
+}
