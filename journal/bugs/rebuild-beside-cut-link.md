@@ -1,6 +1,6 @@
 # rebuild-beside-cut-link: one cut link between the leader and any storage node stops `range recover`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the operator's tools, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** Read, and the control agrees. `adminserver.recoverRanges` gives `rebuild.Attempt` a direct dialer. Heartbeats go round a cut link, but surveys and orders do not.
 
-**A fix, not yet tried.** Send them through another member, or hand the lead over. At least, `noSurveyError` should say that the node runs, that this leader cannot call it, and name `member handover`.
+**Fix.** internal/placement/rebuild/detour.go. If the leader has not connected to a node within a second, it asks the other members in turn to pass the call on, and goes on dialling meanwhile. A member does that only for another member, for the three calls of a rebuild, and to a registered node. No call is delivered twice, because the answer to a repeated survey would hide what the first had sealed.
 
-**Test.** `TestRebuildBesideCutLink`, which is marked as expected to fail.
+**Not taken.** Handing the lead over would stall timestamps, and the next leader may be cut off from another node.
+
+**Cost.** A second for each call to such a node. Members have three new internal paths. An older member lacks them, and is passed over.
+
+**Tests.** `TestASurveyGoesRoundACutLinkAndArrivesOnce` and `TestAMemberPassesCallsOnlyToStorageNodes`.

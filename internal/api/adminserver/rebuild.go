@@ -26,9 +26,7 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 			"recovered since the plan was made, and may have forgotten some storage nodes: "+
 			"start all that are not lost, and check the new plan")
 	}
-	dialer := s.dialer
-	dialer.Expect = []trust.Role{trust.Store}
-	outcome, err := rebuild.Attempt(r.Context(), leader, dialer.HTTP(), request)
+	outcome, err := rebuild.Attempt(r.Context(), leader, s.nodeCaller(), request)
 	if !request.DryRun {
 		// Even an attempt that has failed may have rebuilt some spans.
 		logDependents(outcome.Dependents)
@@ -67,6 +65,25 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 		answer.Unsearched = append(answer.Unsearched, admin.Unsearched{Node: u.Node, From: u.From})
 	}
 	return answer, nil
+}
+
+func (s *Server) nodeCaller() rebuild.Caller {
+	toNodes := s.dialer
+	toNodes.Expect = []trust.Role{trust.Store}
+	return rebuild.Caller{
+		DialNode:   toNodes.Dial,
+		DialMember: s.dialer.Dial,
+		IsNode:     s.placement.HasNodeAt,
+		OtherMembers: func() (addrs []string) {
+			status := s.member.Status()
+			for _, m := range status.Members {
+				if m.Up && m.Name != status.Name {
+					addrs = append(addrs, m.Addr)
+				}
+			}
+			return addrs
+		},
+	}
 }
 
 func logDependents(d rebuild.Dependents) {

@@ -65,6 +65,7 @@ func (s *Server) keptFromRelays() int {
 // Handle adds the API to a member's HTTP server.
 func (s *Server) Handle(mux *http.ServeMux) {
 	s.router.Gate = s.Gate
+	s.nodeCaller().Handle(mux)
 	for _, r := range s.routes() {
 		mux.Handle(r.Pattern, s.router.Guard(r))
 	}

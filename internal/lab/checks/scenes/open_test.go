@@ -106,11 +106,6 @@ func TestRaisedBudgetIgnored(t *testing.T) {
 	play(t, "raised-budget-ignored")
 }
 
-func TestRebuildBesideCutLink(t *testing.T) {
-	knownbug.Expect(t, "rebuild-beside-cut-link", "FAULT: ")
-	play(t, "rebuild-beside-cut-link")
-}
-
 func TestRenewalByWrongAuthority(t *testing.T) {
 	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
 	play(t, "renewal-by-wrong-authority")
