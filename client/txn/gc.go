@@ -26,7 +26,7 @@ func (db *DB) GC(ctx context.Context, safePoint client.Timestamp) (client.Timest
 	if err := db.checkIssued(ctx, safePoint); err != nil {
 		return 0, err
 	}
-	for rest := (scan{}); !rest.isDone; {
+	for rest := (scan{}); safePoint > 0 && !rest.isDone; {
 		clear := func(ctx context.Context, to target) (err error) {
 			rest, err = db.clearLocks(ctx, to, rest, safePoint)
 			return err
@@ -45,8 +45,8 @@ func (db *DB) clearLocks(
 	var pauses backoff
 	for {
 		reply, err := call(ctx, to, tikvpb.TikvClient.KvScanLock, &kvrpcpb.ScanLockRequest{
-			Context: to.header(), MaxVersion: uint64(safePoint), StartKey: rest.start,
-			Limit: batchKeys,
+			Context: to.header(), StartKey: rest.start, Limit: batchKeys,
+			MaxVersion: uint64(safePoint) - 1, // The node includes that version.
 		})
 		if err != nil {
 			return rest, err
@@ -56,7 +56,7 @@ func (db *DB) clearLocks(
 		}
 		for _, lock := range reply.Locks {
 			// These transactions are ended even if they are alive, so a node may name no later one.
-			isAsked := rest.holds(lock.Key) && lock.LockVersion <= uint64(safePoint)
+			isAsked := rest.holds(lock.Key) && lock.LockVersion < uint64(safePoint)
 			if !isAsked || !holds(to.route, lock.Key) {
 				return rest, errForeignKey(to, lock.Key)
 			}

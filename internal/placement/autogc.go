@@ -88,12 +88,15 @@ func (l *Leader) gcLoop() {
 		case err != nil || !record.IsOn():
 			// Nothing is logged while garbage collection is off.
 		case isDue && !l.awaitsHolds(record.Policy):
-			err = l.advanceSafePoint()
+			err = l.advanceSchedule(true)
 			if err == nil {
 				advancedAt = l.uptime.now()
 			}
 		case cleared > record.Cleared:
 			err = l.logCleared(cleared)
+		case len(record.Samples) == 0 && l.beganAt > 0 && l.awaitsHolds(record.Policy):
+			// If every term is short, nothing would otherwise be overdue, and no alert would fire.
+			err = l.advanceSchedule(false)
 		}
 		if err != nil {
 			slog.Debug("the GC safe point was not moved", "why", err)
@@ -106,7 +109,8 @@ func (l *Leader) awaitsHolds(policy gc.Policy) bool {
 	return l.uptime.now()-l.beganAt < policy.Lapse()
 }
 
-func (l *Leader) advanceSafePoint() error {
+// advanceSchedule logs a sample, and moves the safe point too if the gateways' holds are known.
+func (l *Leader) advanceSchedule(knowsHolds bool) error {
 	// A stock node collects at the safe point, and trusts its mover to have resolved all locks.
 	if hasStockNodes, err := l.hasStockNodes(); hasStockNodes || err != nil {
 		return err
@@ -123,6 +127,9 @@ func (l *Leader) advanceSafePoint() error {
 		}
 		sample := gc.Sample{Timestamp: now, Uptime: l.uptime.now()}
 		allowed := record.Advance(sample, l.member.OldestHold(record.Lapse()))
+		if !knowsHolds {
+			allowed = 0
+		}
 		record.NoteCleared(timestamp.Timestamp(l.clearance.lastCleared()))
 		record.HasRun = record.HasRun || allowed != 0
 		former := points.Collected

@@ -221,3 +221,19 @@ func TestAStockNodeThatJoinsIsToldNoSafePointWithLocksBelowIt(t *testing.T) {
 		t.Errorf("a safe point that a client has set is withheld: %v, %v", answer, err)
 	}
 }
+
+// No leader lasts for long enough to move the safe point. Their time must count all the same.
+func TestShortTermsCountTowardsTheLifetime(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	labtest.Must(t, s.shorten(time.Hour))
+	for term := range 10 {
+		s.after(7)
+		s.failOver(term%2, (term+1)%2)
+	}
+	if state := s.after(0); state.SafePoint != 0 || state.Overdue < 30*time.Second {
+		t.Errorf("after 70 s of short terms, nothing is said to be long overdue: %+v", state)
+	}
+}

@@ -218,13 +218,16 @@ func (c *clearance) hold(now time.Duration) *GCHold {
 		return nil
 	}
 	hold := &GCHold{SafePoint: c.search.safePoint}
+	isStalled := now-c.search.progressAt >= searchPatience
 	for _, lock := range c.search.locks {
-		lasts := lock.lastAt-lock.firstAt >= lockPatience && now-lock.lastAt < searchPatience
+		// The locks of many transactions may each be in the way for only a moment.
+		lasts := (isStalled || lock.lastAt-lock.firstAt >= lockPatience) &&
+			now-lock.lastAt < searchPatience
 		if lasts && (hold.Lock.Range == 0 || lock.StartTS < hold.Lock.StartTS) {
 			hold.Lock = lock.OldLock
 		}
 	}
-	if hold.Lock.Range == 0 && now-c.search.progressAt < searchPatience {
+	if hold.Lock.Range == 0 && !isStalled {
 		return nil
 	}
 	hold.Unsearched, _ = c.search.clear.firstGap()

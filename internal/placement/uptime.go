@@ -21,6 +21,9 @@ const (
 	// While any deadline is set, the uptime is logged each time that it has advanced by
 	// loggedUptimeStep.
 	loggedUptimeStep = 2 * time.Second
+	// The lifetime of old versions is a deadline too, but one that is always set. So for its sake
+	// the uptime is logged ever more seldom, once an unloggedShare-th of the term is missing.
+	unloggedShare = 8
 )
 
 // uptime is the cluster's uptime as one leader counts it. It is safe for concurrent use.
@@ -67,7 +70,7 @@ func (l *Leader) loadUptime(records map[string][]byte) error {
 // holds recordsMu.
 func (l *Leader) logUptime() error {
 	now := l.uptime.now()
-	if now-l.loggedUptime < loggedUptimeStep || !l.hasDeadlines() {
+	if now-l.loggedUptime < loggedUptimeStep || !(l.hasDeadlines() || l.lifetimeWouldSlip(now)) {
 		return nil
 	}
 	if err := l.commit(map[string]any{uptimeKey: now}); err != nil {
@@ -75,6 +78,13 @@ func (l *Leader) logUptime() error {
 	}
 	l.loggedUptime = now
 	return nil
+}
+
+// lifetimeWouldSlip says that too much of this term would not count towards the lifetime of old
+// versions, if it ended now.
+func (l *Leader) lifetimeWouldSlip(now time.Duration) bool {
+	record, _ := l.gcRecord() // It was readable when the term began.
+	return record.IsOn() && now-l.loggedUptime >= (now-l.beganAt)/unloggedShare
 }
 
 func (l *Leader) hasDeadlines() (found bool) {

@@ -1,6 +1,6 @@
 # gc-call-ends-transaction-at-safe-point: `DB.GC` rolls back a live transaction that began exactly at the safe point
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** client/txn/gc.go, `clearLocks`; read. It sends `MaxVersion: safePoint`, which `mvcc.scanLock` takes as inclusive. Its own guard uses `<=` too. It then ends every lock that it was shown, live or not. The nodes' own search rightly uses `<`.
 
-**A fix, not yet tried.** End only transactions that began below the safe point. Mind a safe point of 0. Do not change the meaning of `MaxVersion` at the node, since that is TiKV's protocol. By reading, `GC` also ends live transactions above a service's hold, which the safe point will not pass.
+**Fix.** `clearLocks` asks for, and accepts, only locks below the safe point. With a safe point of 0 it searches for none.
 
-**Test.** `TestGCCallEndsTransactionAtSafePoint`, which is marked as expected to fail.
+**Left as it is.** `GC` still ends the transactions below its argument if a service's hold keeps the safe point lower. Its comment promises just that.
+
+**Cost.** None.
+
+**Test.** `TestGCSparesATransactionThatBeganAtTheSafePoint`.

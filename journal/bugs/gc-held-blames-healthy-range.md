@@ -1,6 +1,6 @@
 # gc-held-blames-healthy-range: `gc-held` blames a healthy range, and names no locked key
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** internal/store/collector/locks.go, `pass` and `searchRange`; read. A node reports only between ranges. `searchRange` does not return while it makes progress, here 5,600 locks a second. So the ranges that are clear stay unreported, and so does the lock. `clearance.hold` names the first gap.
 
-**A fix, not yet tried.** Report every 2 s within a range too, with the lock that is in the way. A range must still count as clear only after a read has found it so. The long silence also opens the window for lock-search-panics-after-recover.
+**Fix.** The search leaves a range with old locks after 2 s, reports the lock that is in the way, and goes on to the other ranges. The next pass then begins at once. A range still counts as clear only after a read has found it so. And a search that has stalled for a minute names any lock that is being reported, even if no single transaction has been in the way for 15 s.
 
-**Test.** `TestGCHeldBlamesHealthyRange`, which is marked as expected to fail.
+**Cost.** A few more reports during such a search.
+
+**Test.** `TestALongSearchOfOneRangeHoldsUpNoReport`.

@@ -1,6 +1,6 @@
 # gc-stops-silently-amid-handovers: frequent changes of leader stop garbage collection, and its alert cannot fire
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,10 @@
 
 **Cause.** internal/placement/uptime.go, `logUptime` and `hasDeadlines`; read. The uptime is logged only while a deadline is set, or when the schedule advances. A leader that still awaits holds does not advance it. So each term begins at the same uptime, and `Overdue` never grows. MeridianFrequentElections would still fire.
 
-**A fix, not yet tried.** A lifetime must count as a deadline, and samples must be taken during the wait. Dropping the new leader's wait would lose gateways' holds.
+**Fix.** While there is a lifetime, a leader logs the uptime whenever 2 s and an eighth of its term are missing from the log. A new leader that finds no sample takes one during its wait. So short terms count, `meridian_gc_overdue_seconds` grows, and the first leader that lasts catches up. The safe point still stands while no leader has had the time to hear the gateways' holds, since moving it would end running transactions.
 
-**Test.** `TestGCStopsSilentlyAmidHandovers`, which is marked as expected to fail.
+**Not taken.** Treating the lifetime like other deadlines would have every cluster write to its log every 2 s, for ever.
+
+**Cost.** About 50 small entries in the first hour of a term, and hardly any later. A change of leader still loses up to 3 s, or an eighth of the term.
+
+**Test.** `TestShortTermsCountTowardsTheLifetime`.

@@ -235,3 +235,52 @@ func TestASearchBeginsAgainInANewGeneration(t *testing.T) {
 		}
 	}
 }
+
+// The second of three ranges has so many old locks that it takes many reports' time.
+func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
+	r, config := newOneRange(t)
+	r.lock(safePoint-10, "m", 8*locksPerRead)
+	r.outcome = &mvcc.Outcome{IsDecided: true}
+	var now time.Duration
+	config.Now = func() time.Duration { return now }
+	config.CheckCurrent = func(context.Context) error { return errDown }
+	config.Read = func(
+		_ context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
+	) error {
+		if route.RegionId != 2 {
+			return use(r.db, mvcc.Range{End: keycodec.Encode([]byte("a"))})
+		}
+		now += reportInterval / 2
+		return use(r.db, r.state)
+	}
+	config.Replicas = func(context.Context) (led []Replica, _ error) {
+		for i := range byte(3) {
+			route := &kvrpcpb.Context{RegionId: uint64(i + 1), RegionEpoch: new(metapb.RegionEpoch)}
+			led = append(led, Replica{Route: route, Start: []byte{i}})
+		}
+		return led, nil
+	}
+	var clear int
+	var named pdext.OldLock
+	config.Report = func(
+		_ context.Context, report pdext.LockReport,
+	) (*pdpb.GetGCSafePointResponse, error) {
+		clear += len(report.Clear)
+		named = report.Oldest
+		answer := &pdpb.GetGCSafePointResponse{Header: new(pdpb.ResponseHeader)}
+		pdext.SetFence(answer.Header, leadership.Fence{Generation: 1, Term: 1})
+		pdext.SetClearance(answer, pdext.Clearance{Searching: safePoint, Resolves: true})
+		return answer, nil
+	}
+	c := &lockSearch{Config: config, cleared: new(clearedPoint)}
+	labtest.Must(t, c.pass(t.Context()))
+	if clear != 2 || named.Range != 2 || now > 2*reportInterval {
+		t.Fatalf("after %v, %d ranges are clear, and the lock %+v is named", now, clear, named)
+	}
+	for c.hasMore {
+		labtest.Must(t, c.pass(t.Context()))
+	}
+	if clear != 3 || named.Range != 0 {
+		t.Errorf("in the end %d ranges are clear, and the lock %+v is named", clear, named)
+	}
+}

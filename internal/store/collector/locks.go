@@ -44,6 +44,8 @@ type lockSearch struct {
 	// oldest is the oldest lock that the last pass over the ranges has left.
 	oldest pdext.OldLock
 	own    ownLocks
+	// hasMore says that the last pass has left a range only because its time was up.
+	hasMore bool
 }
 
 type rangeSearch struct {
@@ -56,7 +58,7 @@ type rangeSearch struct {
 }
 
 func (c *lockSearch) run(ctx context.Context) {
-	for goesOn := true; goesOn; goesOn = machine.Sleep(ctx, reportInterval) {
+	for goesOn := true; goesOn; goesOn = c.hasMore || machine.Sleep(ctx, reportInterval) {
 		if err := c.pass(ctx); err != nil {
 			slog.Debug("the search for old locks was put off", "node", c.Node, "why", err)
 		}
@@ -66,6 +68,7 @@ func (c *lockSearch) run(ctx context.Context) {
 // pass goes over the ranges that this node leads, if the coordinator wants a search. A range that
 // cannot be read, or that keeps an old lock, is left for the next pass.
 func (c *lockSearch) pass(ctx context.Context) error {
+	c.hasMore = false
 	err := c.report(ctx, nil)
 	if err == nil && c.own.search(ctx, &c.Config, max(c.searching, c.cleared.Load())) {
 		err = c.report(ctx, nil)
@@ -88,6 +91,9 @@ func (c *lockSearch) pass(ctx context.Context) error {
 		lock := c.searchRange(ctx, s, r.Route)
 		if lock != nil && (oldest.Range == 0 || lock.LockVersion < oldest.StartTS) {
 			oldest = pdext.OldLock{Range: id.Range, StartTS: lock.LockVersion, Key: lock.Key}
+		}
+		if c.oldest.Range == 0 || c.oldest.Range == id.Range {
+			c.oldest = oldest // The pass may take long, and its reports should be up to date.
 		}
 		if s.clear && s.reportedTo != c.fence {
 			clear = append(clear, id)
@@ -133,10 +139,12 @@ func idOf(route kvapi.Route) pdext.Searched {
 }
 
 // searchRange goes on with the search of one range, and returns the lock that stops it, if any.
+// It breaks off after reportInterval, since a million locks take minutes, for which neither the
+// reports nor the other ranges may wait.
 func (c *lockSearch) searchRange(
 	ctx context.Context, s *rangeSearch, route kvapi.Route,
 ) (inTheWay *kvrpcpb.LockInfo) {
-	for !s.clear && ctx.Err() == nil {
+	for until := c.Now() + reportInterval; !s.clear && ctx.Err() == nil; {
 		var locks []*kvrpcpb.LockInfo
 		var work *pace
 		read := func(data pebble.Reader, r mvcc.Range) (err error) {
@@ -153,6 +161,10 @@ func (c *lockSearch) searchRange(
 		}
 		old := s.advance(locks, c.searchedFor)
 		if old != nil && (!c.resolves || isSameLock(old, inTheWay)) {
+			return old
+		}
+		if inTheWay != nil && old != nil && c.Now() >= until {
+			c.hasMore = true
 			return old
 		}
 		inTheWay = old

@@ -36,21 +36,6 @@ func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
 	play(t, "drain-stalls-beside-zone-in-maintenance")
 }
 
-func TestGCCallEndsTransactionAtSafePoint(t *testing.T) {
-	knownbug.Expect(t, "gc-call-ends-transaction-at-safe-point", "FAULT: ")
-	play(t, "gc-call-ends-transaction-at-safe-point")
-}
-
-func TestGCHeldBlamesHealthyRange(t *testing.T) {
-	knownbug.Expect(t, "gc-held-blames-healthy-range", "FAULT: ")
-	play(t, "gc-held-blames-healthy-range")
-}
-
-func TestGCStopsSilentlyAmidHandovers(t *testing.T) {
-	knownbug.Expect(t, "gc-stops-silently-amid-handovers", "FAULT: ")
-	play(t, "gc-stops-silently-amid-handovers")
-}
-
 func TestHardSpreadIgnored(t *testing.T) {
 	knownbug.Expect(t, "hard-spread-ignored", "FAULT: ")
 	play(t, "hard-spread-ignored")

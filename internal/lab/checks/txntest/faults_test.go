@@ -363,3 +363,23 @@ func TestACallFindsASuccessorThatItsRouteDoesNotName(t *testing.T) {
 	defer cancel()
 	labtest.Must(t, db.Put(beforeKeepalive, key, []byte("after")))
 }
+
+func TestGCSparesATransactionThatBeganAtTheSafePoint(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 3})
+	admin := labtest.DB(t, c)
+	var in *txn.Txn
+	db := labtest.DB(t, c, onWire(func(e exchange) error {
+		if _, commits := e.request.(*kvrpcpb.CommitRequest); commits {
+			atZero := second(admin.GC(t.Context(), 0))
+			if err := errors.Join(atZero, second(admin.GC(t.Context(), in.StartTS()))); err != nil {
+				t.Error(err)
+			}
+		}
+		return e.send()
+	}))
+	in, err := db.Begin(t.Context())
+	labtest.Must(t, err)
+	in.Put([]byte("a"), []byte("paid"))
+	labtest.Must(t, in.Commit(t.Context()))
+}
