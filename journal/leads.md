@@ -220,8 +220,6 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
-- By reading, a range that has shrunk to one replica cannot get its route back if the members lose the newer routes, and a removed replica has
-  missed its removal. That could not be staged, since routes are saved at once.
 - By reading, `WrapPD` does not always end before its client does, so a double race could give a timestamp of 0. 1,800 closes under load showed none.
 - On overloaded cores, the check's scenario `lost-primaries` once stuck before its rebuild, with extra replicas under a paused planner. That resembles
   [extra-voter-in-pause](bugs/extra-voter-in-pause.md).
@@ -263,6 +261,8 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - `TestASlowTransactionGetsItsTurn` failed twice in about 1,200 scenes on a crowded machine. In the one log that was kept, a rival found the test's context ended, so the test's own goroutine
   had probably panicked. The test no longer hides such a panic, and then passed about 8,000 scenes. The cause is unknown.
 - In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
+  That is 214 ms more for each, which matches the 200 ms that a question waits before it [goes round a cut](bugs/one-cut-link.md). All keys are
+  served meanwhile. `status` warns of a cut only between nodes that share a range, since no others watch each other. It was not run again.
 - On an overloaded machine, a few seeds of the storage simulator [did not repeat their digests](taking-the-node-apart.md).
 
 ## Zones

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -224,6 +225,27 @@ func TestARangeThatMovedUnseenGetsInWhenItsOldReplicasAreSilent(t *testing.T) {
 	f.holdsBack(moved)
 	f.skipped.Add(int64(6 * time.Second))
 	f.takes(moved)
+}
+
+// Node 3 has missed its removal, and keeps its replica until the route leaves it out.
+func TestARangeThatShrankUnseenToOneReplicaGetsIn(t *testing.T) {
+	knownbug.Expect(t, "only-replica-gets-no-route", "the only replica has got no route")
+	if seeded.Replayed(t) {
+		return
+	}
+	f := newFleet(t, true)
+	f.answers(2, pdext.Unaffected)
+	f.answers(3, pdext.Contradicts)
+	alone := report(200, "g", "p", 3, 10)
+	alone.Region.Peers = alone.Region.Peers[:1]
+	for range 30 {
+		shrunk := f.report(alone)
+		f.clock.sleep(time.Second)
+		if f.has(shrunk) {
+			return
+		}
+	}
+	t.Error("the only replica has got no route")
 }
 
 func TestARangeThatStillReportsKeepsItsRouteAgainstTwoStrangers(t *testing.T) {

@@ -25,7 +25,8 @@ func hasOldTombstones(d *engine.Disk) (has bool) {
 	return has
 }
 
-// leftovers names a replica that has had no leader since this process began, or is an orphan.
+// leftovers names a replica that has had no leader since this process began, or is an orphan. So
+// too one that has yet to catch up for the first time, since it may still split off a leftover.
 func (n *node) leftovers() pdext.Leftovers {
 	if n.formatLevel() >= noLeftoversLevel {
 		return pdext.Leftovers{}
@@ -34,7 +35,8 @@ func (n *node) leftovers() pdext.Leftovers {
 	now := n.Machine.Now()
 	for _, r := range n.askRestless(now) {
 		isUnled := r.ledAt == 0 || n.now-r.ledAt > orphanTicks
-		if isUnled && n.mayBeLeftOver(r, now) {
+		isReplaying := r.fromLeader.graceUntil == 0 && r.fromLeader.showsLag(n.now, r.Applied)
+		if isReplaying || (isUnled && n.mayBeLeftOver(r, now)) {
 			found.Range = max(found.Range, r.id())
 		}
 	}

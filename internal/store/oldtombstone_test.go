@@ -81,6 +81,29 @@ func TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone(t *testing.T) {
 	}
 }
 
+// What it has yet to apply may split off a range that release 0.1.0 has merged away since.
+func TestAReplicaThatHasNeverCaughtUpIsNamedAsALeftover(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newFirstLevelCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.write(testKey(0), "", "a")
+	c.awaitQuiescence()
+	c.hostOf(2).inspect(func(n *node) {
+		r := n.replicaAt(testKey(0))
+		n.wake(r)
+		n.resting.stir(r)
+		for _, behindBy := range []uint64{1, 0} {
+			r.fromLeader = leaderNews{}
+			r.fromLeader.note(n.now, r.Term, r.Applied+behindBy, r.Applied)
+			if isNamed := n.leftovers().Range == r.id(); isNamed != (behindBy > 0) {
+				t.Errorf("it is %d entries behind, and is named: %t", behindBy, isNamed)
+			}
+		}
+	})
+}
+
 func TestTheNamingOfALeftoverIsMissedWhenRemoved(t *testing.T) {
 	mutant.Mutant{
 		File: "internal/store/level1_oldtombstone.go", Old: "r.ledAt == 0 || ", New: "",

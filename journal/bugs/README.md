@@ -332,6 +332,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [move-beside-dead](move-beside-dead.md): a move left a range without a majority while one node was down.
 - [move-drops-node-in-maintenance](move-drops-node-in-maintenance.md): a move in flight deletes the replica of a node that is in maintenance.
 - [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
+- [only-replica-gets-no-route](only-replica-gets-no-route.md): a range that has shrunk unseen to one replica keeps its old route.
 - [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
 - [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.

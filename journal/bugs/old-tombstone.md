@@ -26,8 +26,9 @@ finalizing already needs every node up. So at level 1 each heartbeat says whethe
 has had no leader since the process began, or for 3 s. While there are both, on any nodes, `meridian upgrade finalize` refuses and names
 the node and the range. A cluster that never ran 0.1.0 is never held up.
 
-**What is left.** A replica that has a leader, but has yet to apply a split of that time, is not named. If the upgrade is finalized in
-that moment, and a partner dies before the piece is swept away, the range waits as before.
+**A gap in that fix,** found by reading. A replica that had a leader, but had yet to apply a split of that time, was not named. Now one
+is named until it has first caught up with its leader. `TestAReplicaThatHasNeverCaughtUpIsNamedAsALeftover` shows that. The stopped
+range itself was never staged.
 
 **Tests.** `TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone` in `internal/store`, and
 `TestFinalizingNamesAReplicaThatMayBeLeftOverFromTheFirstRelease` in `internal/placement`, each with a mutant. Neither runs release 0.1.0:
