@@ -83,9 +83,11 @@ func (l *Leader) FinalizeUpgrade(ctx context.Context) error {
 // is rolled back meanwhile registers either before the check, which then fails, or after the rise,
 // which refuses it.
 func (l *Leader) raiseFormatLevel(ctx context.Context, heardSince time.Duration) error {
+	// If a restore has undone the finalizing, a silent node may have been retired since.
+	isRepeat := l.fence.Generation > 1 && l.nodesHaveFinalized()
 	return l.change(ctx, func() error {
 		err := l.withMap(func(*rangemap.Map) error {
-			if l.FormatLevel() == version.MaxFormatLevel {
+			if l.FormatLevel() == version.MaxFormatLevel || isRepeat {
 				return nil // Only the members can tell whether some of them read a newer level.
 			}
 			if err := l.nodes.CheckAllRead(version.MaxFormatLevel, heardSince); err != nil {

@@ -9,7 +9,13 @@ import (
 	"github.com/ledgerline/meridian/internal/version"
 )
 
-func TestARestoredGroupFinalizesAgainIfItsNodesHave(t *testing.T) {
+func TestARestoredGroupFinalizesAgainIfItsNodesHave(t *testing.T) { expectFinalizingAgain(t) }
+
+func TestARestoredGroupFinalizesAgainBesideARetiredNode(t *testing.T) {
+	expectFinalizingAgain(t, 8)
+}
+
+func expectFinalizingAgain(t *testing.T, silentNodes ...uint64) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -18,6 +24,9 @@ func TestARestoredGroupFinalizesAgainIfItsNodesHave(t *testing.T) {
 	a := g.members[0]
 	g.recoveries.Add(1)
 	a.lead()
+	for _, id := range silentNodes {
+		a.startProcess(store(id))
+	}
 	grant, _ := a.startProcess(store(7))
 	beat := heartbeatOf(7, grant.Incarnation)
 	beat.DiskFormatLevel = version.MaxFormatLevel
