@@ -284,7 +284,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 | A leader with a round trip of 600 ms, beside a rebooted follower, left no leader for 30 s. | Seen once, without storage nodes. |
 | `TestPaymentsGoOnThroughTheLossOfAZone/three` failed, and its output was lost. | Seen once, on crowded cores. |
 | Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. |
-| 128 tellers with deadlines of 500 ms made almost no commits on one key. Cancelled commits may leave locks for 3 s. | Seen once, with the client of 92fad4cc too. |
 | 128 transactions of 4,000 keys at once all timed out. | Seen on three crowded cores, at 92fad4cc too. |
 | A shielded gateway that reached only one follower had no route for about 20 s. | Seen twice. |
 | Above about 7,000 gateways, Check frames come less often than the shortest lifetime, so holds might lapse. | Read. |

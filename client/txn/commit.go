@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,11 +37,11 @@ const (
 // it returns ErrConflict, for up to 10 s. So run the transaction again at once.
 func (t *Txn) Commit(ctx context.Context) error {
 	if t.hasEnded || len(t.writes) == 0 {
-		return t.commit(ctx, 0)
+		return t.commit(ctx, 0, 0)
 	}
 	db := t.snapshot.db
 	tries := db.losers.resume(t)
-	err := t.commit(ctx, tries.claim(t))
+	err := t.commit(ctx, tries.claim(t), tries.transit)
 	if errors.Is(err, ErrConflict) {
 		tries.lose(ctx, t)
 		if db.losers.remember(t, tries) {
@@ -50,8 +52,8 @@ func (t *Txn) Commit(ctx context.Context) error {
 	return err
 }
 
-// commit takes the result of contender.claim.
-func (t *Txn) commit(ctx context.Context, seniority uint64) error {
+// commit takes the result of contender.claim, and contender.transit.
+func (t *Txn) commit(ctx context.Context, seniority uint64, transit time.Duration) error {
 	if t.hasEnded {
 		return t.result
 	}
@@ -60,6 +62,7 @@ func (t *Txn) commit(ctx context.Context, seniority uint64) error {
 	defer t.hold.Release()
 	if len(t.writes) > 0 {
 		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS()), seniority: seniority}
+		c.transit = transit
 		t.commitTS, t.result = c.run(ctx)
 	}
 	return t.result
@@ -73,6 +76,7 @@ type commit struct {
 	primary []byte
 	// seniority is as in package turn.
 	seniority uint64
+	transit   time.Duration
 
 	mu sync.Mutex
 	// mayBeLocked has the keys of each prewrite that was not refused.
@@ -99,7 +103,11 @@ func (c *commit) run(ctx context.Context) (client.Timestamp, error) {
 	commitTS, rest, err := c.decide(ctx, batches)
 	if err != nil {
 		if !errors.Is(err, ErrUndetermined) {
-			c.rollBack(ctx)
+			c.rollBack(ctx, slices.Collect(maps.Values(c.mayBeLocked))...)
+		} else if ctx.Err() != nil {
+			// The primary key refuses this if the commit has arrived. Either way it has a verdict,
+			// by which whoever meets another lock resolves that at once.
+			c.rollBack(ctx, [][]byte{c.primary})
 		}
 		return 0, err
 	}
@@ -130,7 +138,7 @@ func (c *commit) decide(
 
 // timeToLive counts from the start timestamp, in milliseconds.
 func (c *commit) timeToLive() uint64 {
-	return uint64((time.Since(c.txn.stamped) + lockLife).Milliseconds())
+	return uint64((time.Since(c.txn.stamped) + c.transit + lockLife).Milliseconds())
 }
 
 // keepAlive renews the primary lock until ctx ends.
@@ -277,13 +285,9 @@ func (c *commit) finish(ctx context.Context, rest [][][]byte, commitTS client.Ti
 	return nil
 }
 
-// rollBack removes the locks of a transaction that will never commit. Only this client could commit
-// it, so that outcome does not depend on the rollback.
-func (c *commit) rollBack(ctx context.Context) {
-	var batches [][][]byte
-	for _, keys := range c.mayBeLocked {
-		batches = append(batches, keys)
-	}
+// rollBack removes locks that this client has given up, so that others need not wait for them to
+// expire. No outcome that the caller is told depends on it.
+func (c *commit) rollBack(ctx context.Context, batches ...[][]byte) {
 	send := func(ctx context.Context, to target, keys [][]byte) error {
 		request := &kvrpcpb.BatchRollbackRequest{
 			Context: to.header(), Keys: keys, StartVersion: c.startTS,

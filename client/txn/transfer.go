@@ -134,3 +134,14 @@ func (replyWatcher) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.C
 }
 
 func (replyWatcher) HandleConn(context.Context, stats.ConnStats) {}
+
+// transitOfCommit is the part of the commit that has just ended which a slow link can explain. A
+// lock that takes longer to arrive than it lives would be rolled back by any reader.
+func (t *Txn) transitOfCommit() time.Duration {
+	const timePerByteAlone = timePerByte / 16
+	var bytes int
+	for key, write := range t.writes {
+		bytes += len(key) + len(write.Value)
+	}
+	return min(time.Since(t.began)-t.worked, time.Duration(bytes)*timePerByteAlone, patience)
+}

@@ -42,6 +42,8 @@ type contender struct {
 	hasTurn bool
 	// life is how long that turn should last.
 	life time.Duration
+	// transit is how long its next prewrites and renewals may be under way, by its last try.
+	transit time.Duration
 }
 
 // claim is the seniority that a try's prewrites give, or 0 if it is an outsider so far.
@@ -66,6 +68,7 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 		c.seniority = uint64(t.StartTS())
 	}
 	c.losses++
+	c.transit = t.transitOfCommit()
 	var key conflictAt
 	if errors.As(t.result, &key) && len(t.writes) > turn.MaxKeys &&
 		!slices.Contains(c.lostAt, key) {

@@ -24,7 +24,7 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 			t.Rollback()
 			return err
 		}
-		err = t.commit(ctx, tries.claim(t))
+		err = t.commit(ctx, tries.claim(t), tries.transit)
 		if !errors.Is(err, ErrConflict) || time.Since(began) > patience {
 			return err
 		}

@@ -124,6 +124,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restored-node-stops-gc](restored-node-stops-gc.md): a dead node that was newer than the backup passed for TiKV, and stopped garbage collection.
 - [restore-trusts-abandoned-roll](restore-trusts-abandoned-roll.md): a second restore believed a roll that nobody had renewed.
 - [restore-undoes-finalizing](restore-undoes-finalizing.md): a restore silently undid finalizing, and a drain then stopped every key.
+- [retired-node-blocks-refinalizing](retired-node-blocks-refinalizing.md): a restore still undid finalizing, if its backup listed a node that was retired since.
 - [retired-witness](retired-witness.md): after a restore, a drained node would not start to expose an old disk.
 - [revoked-signer-hides-revocation](revoked-signer-hides-revocation.md): revoking the lost members' certificates after a restore erases a revocation that every keeper holds.
 - [roll-late-joiner](roll-late-joiner.md): a restore shuts out a healthy node that joined after a rebuild.
@@ -247,6 +248,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.
 - [abandoned-scans-block-reads](abandoned-scans-block-reads.md): scans that were given up went on running, and blocked their gateway's other reads.
+- [deadlines-stop-busy-key](deadlines-stop-busy-key.md): callers' deadlines stopped a busy key, 3 s at a time.
 - [empty-key-reverse-scan](empty-key-reverse-scan.md): a reverse scan repeated its keys without end.
 - [forgotten-resolver](forgotten-resolver.md): a resolver is told that a collected commit was rolled back.
 - [gc-call-ends-transaction-at-safe-point](gc-call-ends-transaction-at-safe-point.md): `DB.GC` rolls back a live transaction that began exactly at the safe point.
@@ -265,6 +267,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [long-key-read-hangs](long-key-read-hangs.md): a read of a very long key hung instead of being refused.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
+- [reader-kills-slow-commit](reader-kills-slow-commit.md): over a slow link, a reader rolled back every try of a large commit.
 - [readers-starve-far-commit](readers-starve-far-commit.md): readers kept a distant gateway's commit from ever landing.
 - [reverse-scan](reverse-scan.md): a reverse scan left out whole ranges, with no error.
 - [safe-point-of-stock-nodes](safe-point-of-stock-nodes.md): the safe point moved although nobody resolved locks.
