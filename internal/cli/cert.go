@@ -59,11 +59,19 @@ type certIssueCmd struct {
 	yesFlag
 }
 
-// checkRenewal asks before another holder's key is destroyed, and says which hosts a renewal drops.
-func (c certIssueCmd) checkRenewal(ctx context.Context, dir string, holder trust.Caller) error {
+// checkRenewal asks before the key of another holder or cluster is destroyed, and says which hosts
+// a renewal drops.
+func (c certIssueCmd) checkRenewal(
+	ctx context.Context, authority *trust.Authority, dir string, holder trust.Caller,
+) error {
 	old, oldHolder, err := trust.ReadCertificate(dir)
 	if err != nil {
 		return nil // There is no certificate to lose.
+	}
+	if authority.IsForeignTo(dir) {
+		return c.confirm(ctx, "%s has the key of %s, and does not trust the authority in %s, so "+
+			"its cluster may refuse the new certificate. Check --ca. Replace that key anyway?",
+			dir, oldHolder, c.CA)
 	}
 	if oldHolder != holder {
 		return c.confirm(ctx, "%s has the key of %s, and --out chooses another directory. "+
@@ -96,7 +104,7 @@ func (c certIssueCmd) Run(ctx context.Context) error {
 	}
 	out := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name))
 	holder := trust.Caller{Role: c.Role, Name: c.Name}
-	if err := c.checkRenewal(ctx, out, holder); err != nil {
+	if err := c.checkRenewal(ctx, authority, out, holder); err != nil {
 		return err
 	}
 	lifetime := time.Duration(c.Days) * 24 * time.Hour

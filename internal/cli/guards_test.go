@@ -49,6 +49,17 @@ func TestIssuingAsksBeforeItReplacesAnotherHoldersKey(t *testing.T) {
 	s.fails(0, "cert issue --role store --name a --host a --yes", "for store a")
 }
 
+func TestIssuingAsksBeforeItRenewsWithAnotherClustersAuthority(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir()}
+	s.shows("cert ca", "")
+	s.shows("cert ca --ca staging/ca", "")
+	const issue = "cert issue --role member --name a --host a.test --out certs/a"
+	s.shows(issue, "")
+	s.fails(cmdline.ExitRefused, issue+" --ca staging/ca", "does not trust the authority")
+	s.fails(0, issue, "for member a")
+}
+
 func TestANameWithAnInvisibleSlipIsNotRevoked(t *testing.T) {
 	for name, isTaken := range map[string]bool{
 		"gw": true, "Gateway 7/Zürich": true,

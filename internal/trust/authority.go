@@ -131,6 +131,18 @@ func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime ti
 // Expiry is when the authority's certificate expires.
 func (a *Authority) Expiry() time.Time { return a.signer.Leaf.NotAfter }
 
+// IsForeignTo says whether a certificate directory trusts only other authorities.
+func (a *Authority) IsForeignTo(dir string) bool {
+	trusted, _ := os.ReadFile(filepath.Join(dir, CAFile)) // A new directory has none.
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(trusted) {
+		return false
+	}
+	_, err := a.signer.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+	_, isUnknown := errors.AsType[x509.UnknownAuthorityError](err)
+	return isUnknown
+}
+
 func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
 	switch {
 	case !slices.Contains(Roles, holder.Role):
