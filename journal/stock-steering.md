@@ -46,7 +46,7 @@ with each answer. A relay without a roster now lists the members that it was sta
 was there before steering.
 
 **What remains.** A client that is starting calls the address that it was given 100 times, and does
-not ask again. If its own link to that frontend is broken, it fails, as it did with the leader.
+not ask again. So it is [given a member that it has greeted](bugs/stock-start-beside-cut-leader.md). If it is sent to a relay that it cannot reach, it fails.
 Frontends do not see the gateways' side of their links, so a slow one there moves nobody.
 
 ## At peak, on one machine

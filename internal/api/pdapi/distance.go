@@ -54,6 +54,12 @@ type distance struct {
 // note keeps the longest round trip. Clients of several zones may share an address behind NAT, and
 // would otherwise be sent back and forth for ever.
 func (d *distances) note(now time.Time, host string, roundTrip time.Duration) {
+	d.noteFor(distanceTTL, now, host, roundTrip)
+}
+
+func (d *distances) noteFor(
+	ttl time.Duration, now time.Time, host string, roundTrip time.Duration,
+) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.byHost == nil || len(d.byHost) >= maxDistances {
@@ -61,7 +67,7 @@ func (d *distances) note(now time.Time, host string, roundTrip time.Duration) {
 	}
 	old := d.byHost[host]
 	if now.After(old.expires) || roundTrip+worthMoving/2 >= old.roundTrip {
-		d.byHost[host] = distance{roundTrip, now.Add(distanceTTL)}
+		d.byHost[host] = distance{roundTrip, now.Add(ttl)}
 	}
 }
 
@@ -88,7 +94,15 @@ func (d *distances) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // Distances serves DistancePattern.
-func (s *Steering) Distances() http.Handler { return &s.distances }
+func (s *Steering) Distances() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == greetedQuery {
+			s.greetings.ServeHTTP(w, r)
+		} else {
+			s.distances.ServeHTTP(w, r)
+		}
+	})
+}
 
 // remote is a frontend in another zone, with its round trips to the hosts that it knows.
 type remote struct {
@@ -131,7 +145,7 @@ func (s *Steering) moveDistantClients(self candidate, others []candidate) {
 	if len(streams) == 0 {
 		return
 	}
-	remotes := s.askDistances(others, hosts)
+	remotes := s.askDistances(others, hosts, "")
 	for _, stream := range streams {
 		host := stream.conn.host
 		nearer := keep(nearerFor(host, stream.conn.roundTrip+self.BestWait, remotes),
@@ -157,23 +171,23 @@ func (s *Steering) distantClientsDue(now time.Time) (streams []*tsoStream, hosts
 }
 
 // askDistances leaves out the frontends that do not answer, such as those of release 0.1.1.
-func (s *Steering) askDistances(others []candidate, hosts []string) []remote {
+func (s *Steering) askDistances(others []candidate, hosts []string, query string) []remote {
 	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
 	defer cancel()
 	question, _ := json.Marshal(hosts)
 	remotes := make([]remote, len(others))
 	var asking sync.WaitGroup
 	for i, f := range others {
-		asking.Go(func() { remotes[i] = remote{f, s.askDistancesAt(ctx, f.addr, question)} })
+		url := "http://" + f.addr + distancePath + "?" + query
+		asking.Go(func() { remotes[i] = remote{f, s.askDistancesAt(ctx, url, question)} })
 	}
 	asking.Wait()
 	return slices.DeleteFunc(remotes, func(r remote) bool { return r.roundTrips == nil })
 }
 
 func (s *Steering) askDistancesAt(
-	ctx context.Context, addr string, question []byte,
+	ctx context.Context, url string, question []byte,
 ) (roundTrips map[string]time.Duration) {
-	url := "http://" + addr + distancePath
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(question))
 	if err != nil {
 		return nil

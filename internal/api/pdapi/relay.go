@@ -95,7 +95,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 		return call.SendMsg(steered)
 	}
 	if isGreeting(ctx, request) {
-		noteGreeting(ctx)
+		r.noteGreeting(ctx)
 	}
 	if request.GetHeader().GetClusterId() != 0 {
 		// A caller that sends the cluster ID is past discovery, and wants the true members.

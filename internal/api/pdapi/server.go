@@ -96,7 +96,7 @@ func (s *Server) GetMembers(
 		return steered, nil
 	}
 	if isGreeting(ctx, r) {
-		defer noteGreeting(ctx)
+		defer s.noteGreeting(ctx)
 	}
 	nameCluster := s.clusterNamer(ctx, r) // This goes by the deadline, which is shortened next.
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)

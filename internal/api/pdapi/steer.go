@@ -85,6 +85,7 @@ type Steering struct {
 	failedReviews atomic.Int32
 	sent          sentClients
 	distances     distances
+	greetings     distances
 
 	avoidMu sync.Mutex
 	avoided map[hostAndFrontend]avoidance
@@ -221,14 +222,6 @@ func isGreeting(ctx context.Context, r *pdpb.GetMembersRequest) bool {
 	return r.GetHeader() == nil && !isDiscovery(ctx, r)
 }
 
-// noteGreeting records that the client has been sent nowhere so far. A member calls it as late as
-// it can, just before it answers, because a fleet that starts with its cluster may have waited for
-// that answer while the other frontends started.
-func noteGreeting(ctx context.Context) {
-	conn := stockConnOf(ctx)
-	conn.locked(func() { conn.seededAt = time.Now() })
-}
-
 // steer answers GetMembers. It returns nil if the caller is not steered, or no frontend serves.
 func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.GetMembersResponse {
 	if s.config.Off || !isDiscovery(ctx, r) {
@@ -333,6 +326,10 @@ func (s *Steering) assign(conn *stockConn, isSeed bool) string {
 	}
 	if isNew && s.count() == 0 {
 		serving = withLeader(serving, s.config.Leader(), mayUse)
+	}
+	if isNew {
+		s.sent.count(time.Now(), serving)
+		serving = s.reachedBy(conn.host, serving)
 	}
 	serving = dialable(serving, s.config.Addr(), seededAt)
 	if !shortlist(serving)[0].isRelay && s.avoidsAny(conn.host) {

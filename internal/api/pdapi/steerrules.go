@@ -144,6 +144,20 @@ type sentClients struct {
 func (s *sentClients) choose(now time.Time, serving []candidate) (addr string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.countLocked(now, serving)
+	addr = pick(shortlist(serving)).addr
+	s.byAddr[addr]++
+	return addr
+}
+
+// count raises the counts in serving to the clients that have just been sent.
+func (s *sentClients) count(now time.Time, serving []candidate) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.countLocked(now, serving)
+}
+
+func (s *sentClients) countLocked(now time.Time, serving []candidate) {
 	if now.Sub(s.since) > time.Second {
 		s.since = now
 		s.byAddr = map[string]int{}
@@ -151,9 +165,6 @@ func (s *sentClients) choose(now time.Time, serving []candidate) (addr string) {
 	for i, f := range serving {
 		serving[i].Streams = max(f.Streams, s.byAddr[f.addr])
 	}
-	addr = pick(shortlist(serving)).addr
-	s.byAddr[addr]++
-	return addr
 }
 
 // pick chooses at random. It ignores load, so a relay gains no clients by lying about its load.
