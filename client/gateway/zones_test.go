@@ -56,7 +56,7 @@ func TestGatewaysLeaveTheirNamedZoneAtOnceAndReturn(t *testing.T) {
 
 func TestQuietGatewaysReturnToTheirNamedZone(t *testing.T) {
 	inNamedZones(t, func(t *testing.T, f *fleet) {
-		f.start(gateways, gateways/6)
+		f.start(gateways, 1.0/6)
 		f.run(5 * time.Second)
 		for _, fe := range f.inZone(1) {
 			fe.frozenUntil = f.now + 20*time.Second

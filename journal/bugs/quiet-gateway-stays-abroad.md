@@ -21,4 +21,6 @@ Keep its score, or race with probes of the client's own.
 Moving home with no trial would send gateways back to a sick frontend.
 Proposals that spare the leader or the members end in the same way.
 
+**A failed try.** Counting only the seconds with batches towards `maxTrial`. The scene still showed. By reading, a quiet gateway also lacks the tokens for races, and `balance` proposes nothing while it is idle.
+
 **Test.** `TestQuietGatewayStaysAbroad`, which is marked as expected to fail.

@@ -1,6 +1,6 @@
 # renewal-by-wrong-authority: servers take a renewal from another cluster's authority, and no new client is served
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of the fixes of certificates, by a model.
 
@@ -12,7 +12,10 @@
 **Cause.** `Issue` replaces the directory's `ca.crt` too, so the new files agree with each other. `checkSuccessor` (internal/trust/identity.go) compares role, name and host,
 but never verifies the new certificate against the authorities in use. `checkRenewal` (internal/cli/cert.go) compares only the holder and hosts. By reading.
 
-**A fix, not yet tried.** `cert issue` asks if the directory's present `ca.crt` does not include the signer. A server keeps its certificate if the authorities that it has
-in use do not accept the new one. Take care that a server which reads steps 1 and 2 of a change at once still follows: the new `ca.crt` then has the old authority too.
+**Fix.** `cert issue` asks before it renews in a directory whose `ca.crt` does not accept the signer.
 
-**Test.** `TestRenewalByWrongAuthority`, which is marked as expected to fail.
+**Not taken.** Having servers refuse such files. One that had missed the middle of a proper change of authority would then keep its old certificate, and be cut off.
+
+**Cost.** A script that means to move a directory to another cluster needs `--yes`. Files that were issued elsewhere and copied in are still taken.
+
+**Test.** `TestIssuingAsksBeforeItRenewsWithAnotherClustersAuthority`.

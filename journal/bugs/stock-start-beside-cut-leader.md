@@ -1,6 +1,6 @@
 # stock-start-beside-cut-leader: PD's client cannot start on a host that is cut from the leader alone
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -16,9 +16,13 @@ The client then tries `GetClusterInfo` there 100 times, and never asks for the l
 So `Steering.avoid` never learns of the failure. The client's error shows this; the rest was read.
 The guide admits this risk only for relays under `--trust-relays`.
 
-**A fix, not yet tried.** Do not name a frontend that a starting client has not been seen to reach.
-For example, let it start where it asked, and move it once it has a stream.
-Keeping all clients there for good would end the spreading.
-New clients that are sent to followers, beyond the leader's 64, run the same risk.
+**Fix.** A starting client greets every address that it was given before it asks for the leader. The member that it asks now asks the others which of them have just had that host's
+greeting, and chooses among those and itself.
 
-**Test.** `TestStockStartBesideCutLeader`, which is marked as expected to fail.
+**Not taken.** Starting every client where it asked, and moving it afterwards. Each move risks an error, and a move across the cut link would stop a client that works.
+
+**Cost.** One more question between members for each client that starts. A client that was given only one address now stays there, until that member has 64.
+
+**What is left.** Beyond those 64, and wherever clients are sent to relays, the frontend is still one that the client has not been seen to reach.
+
+**Test.** `TestAStartingClientIsGivenOnlyAMemberThatItHasGreeted`.

@@ -91,16 +91,6 @@ func TestRaisedBudgetIgnored(t *testing.T) {
 	play(t, "raised-budget-ignored")
 }
 
-func TestRenewalByWrongAuthority(t *testing.T) {
-	knownbug.Expect(t, "renewal-by-wrong-authority", "FAULT: ")
-	play(t, "renewal-by-wrong-authority")
-}
-
-func TestStockStartBesideCutLeader(t *testing.T) {
-	knownbug.Expect(t, "stock-start-beside-cut-leader", "FAULT: ")
-	play(t, "stock-start-beside-cut-leader")
-}
-
 func TestZoneWithEmptyNodeIsRepaired(t *testing.T) {
 	knownbug.Expect(t, "zone-with-empty-node-is-repaired", "FAULT: ")
 	play(t, "zone-with-empty-node-is-repaired")
