@@ -273,9 +273,6 @@ func (c *choice) review(now time.Duration) {
 	c.batchesPerS = c.batches
 	c.batches = 0
 	c.balanceDue = true
-	if f := c.proposed; c.batchesPerS == 0 && f != nil && c.isStepUp(f) {
-		c.proposedAt += ReviewEvery // A quiet gateway would otherwise never finish a trial.
-	}
 	if c.proposed != nil && now-c.proposedAt > maxTrial {
 		c.reject(now)
 	}
@@ -284,10 +281,6 @@ func (c *choice) review(now time.Duration) {
 	c.waits.leastPath = 0
 	c.maintainSessions(now)
 	c.sessions.check(now, c.current)
-}
-
-func (c *choice) isStepUp(f *Frontend) bool {
-	return f.state == up && c.current != nil && f.tier > c.current.tier
 }
 
 func (c *choice) maintainSessions(now time.Duration) {

@@ -54,18 +54,6 @@ func TestGatewaysLeaveTheirNamedZoneAtOnceAndReturn(t *testing.T) {
 	})
 }
 
-func TestQuietGatewaysReturnToTheirNamedZone(t *testing.T) {
-	inNamedZones(t, func(t *testing.T, f *fleet) {
-		f.start(gateways, 1.0/6)
-		f.run(5 * time.Second)
-		for _, fe := range f.inZone(1) {
-			fe.frozenUntil = f.now + 20*time.Second
-		}
-		f.run(3 * time.Minute)
-		f.wantAtHome()
-	})
-}
-
 func TestGatewaysLeaveANamedZoneThatIsSlowOrFull(t *testing.T) {
 	t.Parallel()
 	for name, sicken := range map[string]func(*frontend){
