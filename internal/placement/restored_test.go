@@ -109,3 +109,20 @@ func TestANodeWhoseRemovalARestoreHasMissedIsRemovedAgain(t *testing.T) {
 	rolled[registry.UnknownBelowKey] = []byte("9")
 	want(t, "a forgotten rebuild's losses", len(contents.RemovedIn(rolled, contents.Records)), 0)
 }
+
+func TestClientsGetNoSafePointOnceTheRollHasRunOut(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	for _, hasRunOut := range []bool{true, false} {
+		g.rollHasRunOut.Store(hasRunOut)
+		_, err := a.leader().ResolvedSafePoint(g.ctx)
+		want(t, "the safe point is refused", err != nil, hasRunOut)
+		_, err = a.leader().EtcdKeys(g.ctx)
+		want(t, "etcd's keys are refused", err != nil, hasRunOut)
+		_, err = a.leader().SafePointForNode(g.ctx)
+		labtest.Must(t, err)
+	}
+}

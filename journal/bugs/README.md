@@ -104,6 +104,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [recovery-needs-full-disk](recovery-needs-full-disk.md): one member's full disk stops every recovery, though a sound majority runs.
 - [removed-keepers](removed-keepers.md): `node remove` lets a replaced majority serve timestamps again.
 - [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
+- [replaced-majority-gives-safe-point](replaced-majority-gives-safe-point.md): a majority that `recover` had replaced could give clients an old safe point.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.
 - [restore-before-rebuild](restore-before-rebuild.md): a restore takes back storage nodes that a rebuild had given up.
 - [restore-beside-off-keepers-forgets-removal](restore-beside-off-keepers-forgets-removal.md): a restore beside switched-off keepers forgets that a node was removed.
@@ -497,6 +498,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
 - [no-leader-yet-timestamps-flow](no-leader-yet-timestamps-flow.md): with slow disks, `status` said that timestamps were refused while they flowed.
+- [overlapping-member-add](overlapping-member-add.md): a `member add` that overlapped its first try was refused, though the member was added.
 - [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.
 - [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.
 - [pause-beside-lost-rack](pause-beside-lost-rack.md): beside a lost rack that `status` called losable, a pause of 3 s stops timestamps until an operator acts.

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -122,6 +123,9 @@ func (s *Server) addMember(r *http.Request) (any, error) {
 	term, err := s.member.Term()
 	if err == nil {
 		err = term.AddMember(r.Context(), member.Name, member.Addr)
+	}
+	if errors.Is(err, leadership.ErrAlreadyMember) { // An earlier call was still under way.
+		return s.confirmedStatus(r.Context())
 	}
 	return s.health.Status(), httpjson.AsRefusal(err)
 }

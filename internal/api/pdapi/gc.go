@@ -21,7 +21,7 @@ func (p *Placement) GetGCSafePoint(
 			out.SafePoint, err = l.ResolvedSafePoint(ctx)
 			return err
 		}
-		out.SafePoint, err = l.SafePoint(ctx)
+		out.SafePoint, err = l.SafePointForNode(ctx)
 		if err != nil || out.SafePoint == 0 {
 			return err
 		}
