@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAnAdditionThatOverlapsItselfIsToldSo` covers the core's part.
+**Test.** `TestARepeatedAdditionIsToldFromAClash` covers the core's part.

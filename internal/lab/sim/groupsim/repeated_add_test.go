@@ -3,24 +3,18 @@ package groupsim
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
-func TestAnAdditionThatOverlapsItselfIsToldSo(t *testing.T) {
+func TestARepeatedAdditionIsToldFromAClash(t *testing.T) {
 	play(t, 3, func(s scene) {
-		var err error
-		add := func(n *leadership.Node, now leadership.Time) {
-			err = n.AddMember(now, 0, "z", "z:1")
-		}
-		s.Leader().Do(add)
-		for range 20 {
-			s.Leader().Do(add)
-			s.Run(5 * time.Millisecond)
-		}
-		if !errors.Is(err, leadership.ErrAlreadyMember) {
-			t.Fatalf("the second call ends with: %v", err)
+		a, b, _ := s.three()
+		for addr, isRepeated := range map[string]bool{b.listed().Addr: true, "other:1": false} {
+			err := a.node.AddMember(a.time(), 0, b.name, addr)
+			if err == nil || errors.Is(err, leadership.ErrAlreadyMember) != isRepeated {
+				t.Errorf("at %s, the addition ends with: %v", addr, err)
+			}
 		}
 	})
 }
