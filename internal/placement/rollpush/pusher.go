@@ -107,7 +107,7 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 				return
 			}
 			p.announce()
-			if commit[leadership.UnprovenKey] != nil {
+			if commit[leadership.UnprovenKey] != nil && p.isOutdated() {
 				slog.Error("the group does not serve", "why", placement.ErrOutdated)
 			}
 			millis, known := publisher.KeepersClock(p.dialer.Machine.Now(), p.member.State())
