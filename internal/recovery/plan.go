@@ -164,13 +164,24 @@ func (s Survey) checkDead(cluster uint64) error {
 		// A candidate counts votes by the list that it has applied, and then needs the last one.
 		_, canWin := s.supporters(m, m.Log.StateAt(m.Log.Commit).Members)
 		verified, canServe := s.supporters(m, m.Log.Last().Members)
-		if canWin && canServe {
+		if canWin && canServe && !s.findsVotersTooSlow(m.Status) {
 			return fmt.Errorf("%s have verified disks and are a majority, "+
 				"so they can elect a leader: repair their network or disks",
 				strings.Join(verified, ", "))
 		}
 	}
 	return nil
+}
+
+// findsVotersTooSlow says whether any member of this one's group finds that it can keep no leader.
+func (s Survey) findsVotersTooSlow(of leadership.Status) bool {
+	for _, m := range s.Members {
+		if m != nil && m.Status.VotersAreTooSlow && m.Status.Cluster == of.Cluster &&
+			m.Status.Generation == of.Generation {
+			return true
+		}
+	}
+	return false
 }
 
 // supporters returns the addresses of the voters in a list that could vote for m's log, and says

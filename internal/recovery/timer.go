@@ -107,7 +107,8 @@ func (t *Timer) hasAllThatItNeeds() bool {
 			stale++
 		}
 	}
-	return !t.status.NeedsRecovery && stale <= len(t.status.Members)/2
+	isBarred := t.status.NeedsRecovery || t.status.VotersAreTooSlow
+	return !isBarred && stale <= len(t.status.Members)/2
 }
 
 // IsDue says whether to try now. It must still say so when the survey has been made.

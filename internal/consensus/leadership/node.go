@@ -104,6 +104,8 @@ type Node struct {
 	hasBacklog bool
 	// lacksPromptMajority is as of the last tick (slowleader.go).
 	lacksPromptMajority bool
+	// outpacedVotersFor is how long it has been prompt beside voters that are not (slowvoters.go).
+	outpacedVotersFor time.Duration
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.
@@ -249,6 +251,7 @@ func (n *Node) Tick(t Time) {
 		}
 		n.raiseLimit()
 		n.judgeSlowness()
+		n.judgeVoters()
 		if n.leading != nil {
 			n.tickRaft() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()

@@ -254,3 +254,25 @@ func TestALeaderOnSlowDisksServesAgainAfterAPause(t *testing.T) {
 		s.mustServe(7 * time.Second)
 	})
 }
+
+// The members that have kept their voter IDs are a majority, but too far apart to keep a leader.
+// If the leader has begun the admission, it takes a recovery, as it would beside a dead member.
+func TestARebootBesideAVerySlowMemberStopsNoPromptMajority(t *testing.T) {
+	for _, c := range []struct {
+		slow        int
+		lag, within time.Duration
+	}{
+		{0, 600 * time.Millisecond, 50 * time.Second},
+		{0, 1200 * time.Millisecond, 15 * time.Second},
+		{1, 900 * time.Millisecond, 50 * time.Second},
+	} {
+		s := sceneWithRoll(t, uint64(c.lag.Milliseconds()), 3)
+		s.recoverUnattended()
+		s.Members[c.slow].Lag = c.lag
+		s.powerCut(s.Members[2])
+		s.Run(time.Second)
+		if took := s.timeToCommit(); took > c.within {
+			t.Errorf("with round trips of %v, that took %v", c.lag, took)
+		}
+	}
+}
