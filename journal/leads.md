@@ -281,7 +281,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 
 | lead | evidence |
 |---|---|
-| A leader with a round trip of 600 ms, beside a rebooted follower, left no leader for 30 s. | Seen once, without storage nodes. |
 | `TestPaymentsGoOnThroughTheLossOfAZone/three` failed, and its output was lost. | Seen once, on crowded cores. |
 | Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. |
 | 128 transactions of 4,000 keys at once all timed out. | Seen on three crowded cores, at 92fad4cc too. |

@@ -75,7 +75,7 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
 		m := s.Members[addr]
 		isNew := survives(m, cluster) && !survives(earlier.Members[addr], cluster)
-		if isNew && !hasPromised(m, generation) {
+		if isNew && !hasPromised(m, generation) && !cannotWrite(m) {
 			return Plan{}, fmt.Errorf("member %s %w", m.Status.Name, ErrNotPromised)
 		}
 	}

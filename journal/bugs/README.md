@@ -62,6 +62,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [rare-rollbacks](rare-rollbacks.md): a voter that was put back elected a leader that lacked commits.
 - [reboot-beside-cut-link](reboot-beside-cut-link.md): a rebooted member gets no vote while its link to the leader is cut.
 - [reboot-beside-full-disk](reboot-beside-full-disk.md): a reboot beside a member with a full disk stops the group until an operator acts.
+- [reboot-beside-slow-member](reboot-beside-slow-member.md): a reboot beside a member with very slow links stopped the group for good.
 - [regroup-beside-cut-link](regroup-beside-cut-link.md): after a power cut, one cut link keeps three running members from electing a leader.
 - [regroup-ignores-later-roll](regroup-ignores-later-roll.md): members regrouped on a log that the keepers knew to be old, and lost a confirmed hold.
 - [removal-during-proof](removal-during-proof.md): `node remove` made a log that had lost only renewals pass for outdated.

@@ -19,6 +19,7 @@
 The second rule also ends the stop that [demoted-for-full-disk](demoted-for-full-disk.md) had left: a disk that fills while only two have votes.
 
 **A failed try.** At first the members still never recovered. `checkDead` counted the full member among those that could elect a leader.
+And once it was demoted, the check of a removal no longer saw it, so that the sound follower could be removed. `TestAFullDiskCostsNoHealthyMemberItsVote` caught that.
 
 **Cost.** A member that was demoted for its disk no longer counts in quorum checks. If one of the other two then dies, timestamps stop at once, where they used to go on below the last ceiling.
 

@@ -14,8 +14,6 @@
 as switched off while it answers. A member that has rebooted has written nothing, so it may learn of its full disk only by beginning a recovery itself. It then gives that up, and the next member takes over at once.
 In the script, timestamps were then back after 40 s.
 
-Only a member whose promise has been seen on its disk now counts in the final plan. By reading, one that was first named in the second survey used to count without that.
-
 **Not taken.** A trial write at each start would show a full disk sooner. But it would move the rollback marker to a disk that may be old, and the newest disk would then count as stale.
 
 **Cost.** In the simulator, the recovery ends 3 s later than beside a dead member.
