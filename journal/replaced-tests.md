@@ -1177,3 +1177,8 @@ and demands service within the 45 s of a recovery, where the old test demanded a
 
 `TestAFullDiskCostsNoHealthyMemberItsVote` removes a member 10.1 s after its disk has filled. Such a member is now demoted at that very time, and in 1 of 20 plays the leader answered "try again".
 The test now does that for up to 10 ms, as package `member` would. Its times, seeds and checks are unchanged. This has had no second reading.
+
+## A clean reboot beside a hung disk
+
+The case "a clean reboot" of `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne` came 6 s after the disk hung, and so demanded the haste that caused [stop-demotes-slow-member](bugs/stop-demotes-slow-member.md).
+It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment. This has had no second reading.

@@ -12,7 +12,7 @@
 
 **Fix.** Each member tells how long its write has been stuck (`internal/consensus/leadership/faileddisk.go`).
 
-- A voter of three is demoted after 10 s of that, like a silent one, or after 3 s if another is being stopped.
+- A voter of three is demoted after 10 s of that, like a silent one. Its own pauses do not count.
 - If the reboot comes sooner, or the group has five members, the leader gives way once it cannot commit although most members can write. They then recover by themselves.
 - A regrouping that needs a write from such a member says so, and no longer passes for progress, which would put the recovery off.
 

@@ -49,7 +49,11 @@ func (n *Node) shouldDemote(silent *peer) bool {
 // demoted. Unlike silence, it counts this process's own pauses too, or a busy machine would put the
 // demotion off for as long as it is busy. After such a pause a peer still has upWithin to be heard.
 func (n *Node) longAbsent(p *peer) bool {
-	return (!n.up(p) || p.diskHangs()) && n.Now > n.demotionDue(p)
+	if n.up(p) {
+		// There is no haste, since a slow write may well end before a stopping member is back.
+		return p.diskHasFailed()
+	}
+	return n.Now > n.demotionDue(p)
 }
 
 func (n *Node) demotionDue(p *peer) time.Duration {
@@ -57,7 +61,7 @@ func (n *Node) demotionDue(p *peer) time.Duration {
 		m, _ := n.state.Members.Find(other.ID())
 		return n.up(other) && other.last.Leaving && m.Voter != 0 && !m.Learner
 	})
-	silentSince := max(p.heardAt, p.metAt) - p.last.StuckFor
+	silentSince := max(p.heardAt, p.metAt)
 	switch {
 	case p.last.Leaving && !lastChance:
 		return silentSince + demoteStoppedAfter
@@ -94,11 +98,9 @@ func (n *Node) lingers() bool {
 		return false
 	}
 	others := n.otherVoters()
-	stays := func(p *peer) bool {
-		return n.up(p) && n.admitted(p) && !p.last.Leaving && !p.diskHangs()
-	}
+	stays := func(p *peer) bool { return n.up(p) && n.admitted(p) && !p.last.Leaving }
 	return slices.ContainsFunc(others, stays) && slices.ContainsFunc(others, func(p *peer) bool {
-		if n.up(p) && !p.diskHangs() {
+		if n.up(p) {
 			return stays(p) && p.confirmed < n.retiredAt
 		}
 		return n.demotionDue(p) <= n.retiredAt+demoteHastilyAfter

@@ -70,7 +70,7 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 }
 
 func (n *Node) checkDiskForRecovery() error {
-	if n.writes.stuckFor(n.Now) > hungWrite {
+	if n.writes.blamedFor(n.Now) > hungWrite {
 		return fmt.Errorf("%s cannot write to its disk, which hangs or is full: "+
 			"ask another member, with --addr", n.self.Name)
 	}

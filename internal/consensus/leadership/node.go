@@ -292,6 +292,7 @@ func (n *Node) advanceTime(t Time) {
 		n.election.heardLeader += pause
 		n.detector.doubt.paused += pause
 		n.takeover.heardAt += pause
+		n.writes.paused += pause
 		if n.takeover.returnAt != 0 {
 			n.takeover.returnAt = t.Now + returnAfter
 		}

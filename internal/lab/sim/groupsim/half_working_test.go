@@ -96,7 +96,7 @@ var besideAFailedMember = map[string]func(s scene, fail func(), failed *Member, 
 	},
 	"a clean reboot": func(s scene, fail func(), _ *Member, sound []*Member) {
 		fail()
-		s.Run(6 * time.Second)
+		s.Run(12 * time.Second)
 		s.stop(sound[1])
 		s.powerCut(sound[1])
 	},
@@ -144,6 +144,33 @@ func TestAMemberThatCannotWriteCostsNoMoreThanADeadOne(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStopDuringAnothersSlowWriteCostsNoVote(t *testing.T) {
+	play(t, 3, func(s scene) {
+		_, b, c := s.three()
+		c.HangDisk(true)
+		s.Run(5 * time.Second)
+		s.stop(b)
+		s.Run(time.Second)
+		c.HangDisk(false)
+		s.Run(time.Second)
+		s.mustCommit()
+	})
+}
+
+func TestAPauseOfAllDoesNotPassForAFailedDisk(t *testing.T) {
+	play(t, 3, func(s scene) {
+		_, _, c := s.three()
+		c.HangDisk(true)
+		s.Run(time.Second)
+		for _, m := range s.Members {
+			m.Freeze(15*time.Second, false)
+		}
+		if s.RunUntil(18*time.Second, s.mayLackAVote) {
+			t.Fatal("a member is demoted")
+		}
+	})
 }
 
 func TestAMemberThatNeverStartedCostsNoRecoveryItsMajority(t *testing.T) {
