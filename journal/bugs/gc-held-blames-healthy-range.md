@@ -12,6 +12,8 @@
 
 **Fix.** The search leaves a range with old locks after 2 s, reports the lock that is in the way, and goes on to the other ranges. The next pass then begins at once. A range still counts as clear only after a read has found it so. And a search that has stalled for a minute names any lock that is being reported, even if no single transaction has been in the way for 15 s.
 
+**What failed.** With only that, the scene held once, and then failed three times. The first guess was the search of the whole disk for the node's own oldest lock, during which it reported nothing. That did take over 25 s, and now goes on in the background after 2 s, but it was not the cause. A trace showed that the locks lay above the safe point. They had expired, so the search resolved them in passing, and it broke off only at locks below. Now it breaks off at any, and then passes over those that are not in its way.
+
 **Cost.** A few more reports during such a search.
 
-**Test.** `TestALongSearchOfOneRangeHoldsUpNoReport`.
+**Tests.** `TestALongSearchOfOneRangeHoldsUpNoReport` and `TestManyExpiredLocksAboveTheSafePointHoldUpNoSearch`.

@@ -243,7 +243,15 @@ func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
 	r.outcome = &mvcc.Outcome{IsDecided: true}
 	var now time.Duration
 	config.Now = func() time.Duration { return now }
-	config.CheckCurrent = func(context.Context) error { return errDown }
+	config.CheckCurrent = func(ctx context.Context) error { // The search of the whole disk hangs.
+		select {
+		case <-ctx.Done():
+			// The test has done without it.
+		case <-time.After(10 * time.Minute):
+			t.Error("the reports have waited for the search of the whole disk")
+		}
+		return errDown
+	}
 	config.Read = func(
 		_ context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
 	) error {
@@ -282,5 +290,24 @@ func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
 	}
 	if clear != 3 || named.Range != 0 {
 		t.Errorf("in the end %d ranges are clear, and the lock %+v is named", clear, named)
+	}
+}
+
+func TestManyExpiredLocksAboveTheSafePointHoldUpNoSearch(t *testing.T) {
+	r, config := newOneRange(t)
+	r.lock(safePoint-10, "m", 8*locksPerRead)
+	r.outcome = &mvcc.Outcome{IsDecided: true}
+	r.proposals = 0
+	config.Now = func() time.Duration { return time.Duration(r.proposals) * reportInterval }
+	// The node may resolve them, but the search is for an earlier safe point.
+	c := &lockSearch{Config: config, searchedFor: safePoint - 20, resolves: true}
+	var s rangeSearch
+	c.searchRange(t.Context(), &s, new(kvrpcpb.Context))
+	if s.clear || !c.hasMore {
+		t.Fatalf("the search has not broken off in %v", c.Now())
+	}
+	c.searchRange(t.Context(), &s, new(kvrpcpb.Context))
+	if !s.clear {
+		t.Error("the search still waits for locks that are not in its way")
 	}
 }

@@ -44,6 +44,8 @@ type lockSearch struct {
 	// oldest is the oldest lock that the last pass over the ranges has left.
 	oldest pdext.OldLock
 	own    ownLocks
+	// nextOwn is nil unless a search of the whole disk is under way, and then gets its result.
+	nextOwn chan ownLocks
 	// hasMore says that the last pass has left a range only because its time was up.
 	hasMore bool
 }
@@ -55,6 +57,9 @@ type rangeSearch struct {
 	// has counted that.
 	clear      bool
 	reportedTo leadership.Fence
+	// isLong says that it has had to break off. It then passes over the locks that are not in its
+	// way, even if they have expired.
+	isLong bool
 }
 
 func (c *lockSearch) run(ctx context.Context) {
@@ -63,6 +68,33 @@ func (c *lockSearch) run(ctx context.Context) {
 			slog.Debug("the search for old locks was put off", "node", c.Node, "why", err)
 		}
 	}
+	if c.nextOwn != nil {
+		<-c.nextOwn // The disk is about to be closed.
+	}
+}
+
+// searchOwnLocks says whether there is news of the node's own locks. That search normally ends at
+// once, and so before the safe point is cleared. But a million locks have taken over 25 s, so
+// after reportInterval it goes on in the background.
+func (c *lockSearch) searchOwnLocks(ctx context.Context) (hasNews bool) {
+	if c.nextOwn == nil {
+		c.nextOwn = make(chan ownLocks, 1)
+		go func(own ownLocks, safePoint uint64, result chan<- ownLocks) {
+			own.search(ctx, &c.Config, safePoint)
+			result <- own
+		}(c.own, max(c.searching, c.cleared.Load()), c.nextOwn)
+	} else if len(c.nextOwn) == 0 {
+		return false
+	}
+	select {
+	case found := <-c.nextOwn:
+		hasNews = found.needsFrom != c.own.needsFrom
+		c.own = found
+		c.nextOwn = nil
+		return hasNews
+	case <-time.After(reportInterval):
+		return false
+	}
 }
 
 // pass goes over the ranges that this node leads, if the coordinator wants a search. A range that
@@ -70,7 +102,7 @@ func (c *lockSearch) run(ctx context.Context) {
 func (c *lockSearch) pass(ctx context.Context) error {
 	c.hasMore = false
 	err := c.report(ctx, nil)
-	if err == nil && c.own.search(ctx, &c.Config, max(c.searching, c.cleared.Load())) {
+	if err == nil && c.searchOwnLocks(ctx) {
 		err = c.report(ctx, nil)
 	}
 	if err != nil || c.searching == 0 {
@@ -144,7 +176,8 @@ func idOf(route kvapi.Route) pdext.Searched {
 func (c *lockSearch) searchRange(
 	ctx context.Context, s *rangeSearch, route kvapi.Route,
 ) (inTheWay *kvrpcpb.LockInfo) {
-	for until := c.Now() + reportInterval; !s.clear && ctx.Err() == nil; {
+	until := c.Now() + reportInterval
+	for reads := 1; !s.clear && ctx.Err() == nil; reads++ {
 		var locks []*kvrpcpb.LockInfo
 		var work *pace
 		read := func(data pebble.Reader, r mvcc.Range) (err error) {
@@ -163,12 +196,14 @@ func (c *lockSearch) searchRange(
 		if old != nil && (!c.resolves || isSameLock(old, inTheWay)) {
 			return old
 		}
-		if inTheWay != nil && old != nil && c.Now() >= until {
+		// Only a second read shows whether the search gets anywhere.
+		if reads > 1 && !s.clear && c.Now() >= until {
 			c.hasMore = true
+			s.isLong = true
 			return old
 		}
 		inTheWay = old
-		if c.resolves && len(locks) > 0 {
+		if c.resolves && len(locks) > 0 && (old != nil || !s.isLong) {
 			if err := kvapi.Settle(ctx, c.Ranges, c.Issued, route, locks); err != nil {
 				slog.Debug("old locks were left for the next time", "node", c.Node, "why", err)
 			}
