@@ -35,3 +35,6 @@ Only the last was built.
 
 Each member of three makes and takes one handshake a second, and sends 28 KiB. If leading itself made a member uncallable, the lead would move about every 8 s.
 A leader of release 0.1.1 ignores the complaints. A link that drops large packets only towards gateways or storage nodes is not found.
+
+That last case was then staged three times, on real processes without TLS, with three members and three storage nodes. Packets of over 300 bytes were dropped both ways, or those of over 140 bytes from the leader, for 50 to 60 s.
+The lead stayed, and nothing stopped. All 12 new gateways committed within about 1 s, a node restarted, another joined, and `status` said HEALTHY. Stock clients, TLS, and a gateway that was already connected were not tried.

@@ -192,7 +192,7 @@ func TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes(t *testing.T) {
 	a, b, c := s.three()
 	s.addTwoThatDoNotStart()
 	c.Kill()
-	s.powerCut(a, b)
+	s.powerCut(b)
 	s.Run(2 * time.Second)
 	if s.outcomeOf(recoveryRun{asked: a, unattended: true}) == nil {
 		t.Fatal("they have recovered")
