@@ -208,6 +208,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [promise-check-of-routes-and-zones](runs/promise-check-of-routes-and-zones.md) | Its scenarios for the route feed, pins, zones and garbage collection, and what they found. |
 | [promise-check-of-fleets](runs/promise-check-of-fleets.md) | Its scenarios for large fleets, bad links between members, digests and contention. |
 | [promise-check-of-the-shield](runs/promise-check-of-the-shield.md) | A record under TLS, with five members, relays and a large fleet, judged by another checker. |
+| [promise-check-of-recoveries](runs/promise-check-of-recoveries.md) | A record of every client, through power cuts, recoveries and a restore, with a verdict on each promise. |
 | [cost-of-the-fixes-since-92fad4cc](runs/cost-of-the-fixes-since-92fad4cc.md) | Timestamps, failovers and transfers, timed alternately against 92fad4cc. |
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |

@@ -297,3 +297,17 @@ These come from independent checks and from the fixes' authors, all of them mode
 | `reaches` still charges skipped time, which may slow a takeover after an unconfirmed pause. | Read. |
 | `status` says of a member whose directory was deleted that its disk hangs or is full. | Seen. |
 | One reset late in a slow transfer fails the call, since a failed transfer is excused nothing. | Read. |
+
+## From the checks of d4217329
+
+These come from independent checks by models, on a crowded machine. None has a test.
+
+| lead | evidence |
+|---|---|
+| Killing the leader stalled timestamps for 4 s, about until it restarted. | Seen once, on starved cores. Two kills on quiet cores cost at most 36 ms. |
+| With a lifetime of 10 s, the safe point stood at a killed gateway's hold after 15 s. | Seen once. |
+| Commits stopped for about 60 s after finalizing, and restarting everything. | Seen once, on starved cores. |
+| `split_bytes=0100MB` is taken as 100 MB, though leading zeros should be refused. | Seen. |
+| Each reader that raises a primary lock rewrites its whole value. Beside a write of 8 MB and 200 reads a second, another `Put` took 3.5 s. | Seen, with no control. |
+| `Txn.Scan` copies every buffered value. | Read. |
+| PD's `ResetTSOClient` may bypass the guard of `WrapPD`. | Read. |
