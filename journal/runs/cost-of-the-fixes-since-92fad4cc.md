@@ -1,8 +1,20 @@
 # What the fixes since 92fad4cc cost
 
-Timestamps show no cost beyond the noise. Transfers were slower in all three pairs of runs, by 10 to 13% at the median in two, and by far more in one. That is not traced.
+Neither timestamps nor transfers show a cost beyond the noise. An earlier timing had transfers slower by 10% or more, and that did not repeat.
 
-The two commits ran alternately, three times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all three runs, in ms. Every answer was checked, and none was wrong.
+The two commits ran alternately, three or four times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all the runs, in ms. Every answer was checked, and none was wrong.
+
+## At be794795
+
+The load was as in the next section, but timestamps were taken for 4 s.
+
+| wait | 92fad4cc | be794795 |
+|---|---|---|
+| Our client, p99 | 26.6, 2.4, 2.7, 2.2 | 5.8, 2.1, 2.2, 2.2 |
+| The polled client, p99 | 6.1, 2.1, 6.8, 3.8 | 3.5, 5.3, 3.1, 2.0 |
+| PD's client, p99 | 14.1, 9.5, 12.5, 6.9 | 7.4, 8.5, 6.9, 6.0 |
+| A transfer, median | 23.2, 20.7, 23.9, 21.8 | 22.5, 24.1, 20.5, 21.8 |
+| A transfer, p99 | 73, 61, 82, 71 | 61, 82, 63, 65 |
 
 ## At 1744aa9e
 
