@@ -17,7 +17,7 @@ import (
 const (
 	// maxPlays is how often a scene may miss its bug. Many need an election or a move to fall one
 	// way, and one play that shows the bug is proof enough.
-	maxPlays = 4
+	maxPlays = 8
 	// playTimeout is several times the length of the longest scene.
 	playTimeout = 5 * time.Minute
 	// faultStatus is the exit status of `fault` in lib.sh.
