@@ -1,6 +1,6 @@
 # pause-drops-voters: a lowered rule deletes a replica during a pause, if a new leader adopts a copy
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, not proved. In `internal/placement/planner/advance.go`, an adopted move has `From == 0` without a handoff. `promoteStep` swaps one voter out, but does not record which. `dropStep` then sees a surplus and no `alreadyRemoved`, and drops a second. It never looks at `Paused`. The handoff is also missing for a move that began in the leader's last second, and after 10 s without a leader.
 
-**A fix, not yet tried.** A move removes at most one voter, and in a pause never lowers the count. Refusing to adopt learners in a pause would strand copies.
+**Fix.** In a pause, an adopted move that does not know its leaver ends with its swap.
 
-**Test.** `TestPauseDropsVoters`, which is marked as expected to fail.
+**Cost.** A node that cannot swap, as TiKV is taken to be, keeps an extra voter until the pause ends.
+
+**Test.** `TestAnAdoptedCopyDropsNoReplicaInAPause`. Its scene was no proof, since on a crowded machine it had also passed four times without the fix.

@@ -252,7 +252,9 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 	next, inRange := r.On(m.nextLeader)
 	nextCanLead := inRange && m.nextLeader != r.Leader && p.healthy(next)
 	alreadyRemoved := m.From != 0 && !hasReplicaOn(r, m.From)
-	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved {
+	// An adopted move has swapped a voter out, so this surplus may be that of a lowered rule.
+	isHeld := m.From == 0 && m.Reason.Cause == Adopted && p.policy.Paused
+	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved || isHeld {
 		// Nothing is left to remove. But if the new replica was meant to lead, it could not take
 		// over while it was a learner, so the lead went to another voter. Pass it on now.
 		transferIsDue := m.settlesAt != 0 && nextCanLead

@@ -76,11 +76,6 @@ func TestMoveReplacesWrongReplica(t *testing.T) {
 	play(t, "move-replaces-wrong-replica")
 }
 
-func TestPauseDropsVoters(t *testing.T) {
-	knownbug.Expect(t, "pause-drops-voters", "FAULT: ")
-	play(t, "pause-drops-voters")
-}
-
 func TestQuietGatewayStaysAbroad(t *testing.T) {
 	knownbug.Expect(t, "quiet-gateway-stays-abroad", "FAULT: ")
 	play(t, "quiet-gateway-stays-abroad")

@@ -9,8 +9,8 @@ import (
 
 // failOverAmidAMove pauses the planner, and moves a replica to a spare rack. The members' leader
 // is replaced once the new replica is a learner, or else once it is a voter. The successor has no
-// Handoff, as after a quick move.
-func failOverAmidAMove(t *testing.T, asLearner bool) (w *World, target *node) {
+// Handoff, as after a quick move. It finds a rule of so many replicas.
+func failOverAmidAMove(t *testing.T, asLearner bool, replicas int) (w *World, target *node) {
 	w = play(t, 1, "cluster --nodes 10 --racks 5 --ranges 1 --uneven 0 --load 0\nrun 10s")
 	r := w.ranges[0]
 	target = w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
@@ -23,14 +23,14 @@ func failOverAmidAMove(t *testing.T, asLearner bool) (w *World, target *node) {
 	w.awaitTick(t, "the new replica", func() bool {
 		return r.on(target) != nil && r.on(target).learner == asLearner
 	})
-	w.then(t, "coordinator stop\nrun 1s")
+	w.then(t, "rule --name default --replicas %d\ncoordinator stop\nrun 1s", replicas)
 	w.coordinator.handoff = nil
 	w.then(t, "coordinator start\nrun 5m")
 	return w, target
 }
 
 func TestACopyIsFinishedInAPauseAfterAFailover(t *testing.T) {
-	w, target := failOverAmidAMove(t, true)
+	w, target := failOverAmidAMove(t, true, 3)
 	r := w.ranges[0]
 	if len(r.replicas) != 3 || r.on(target) == nil || r.on(target).learner {
 		t.Errorf("the move was not finished: the range has %d replicas", len(r.replicas))
@@ -38,7 +38,7 @@ func TestACopyIsFinishedInAPauseAfterAFailover(t *testing.T) {
 }
 
 func TestAMovesLastStepIsTakenInAPauseAfterAFailover(t *testing.T) {
-	w, _ := failOverAmidAMove(t, false)
+	w, _ := failOverAmidAMove(t, false, 3)
 	if count := len(w.ranges[0].replicas); count != 3 {
 		t.Errorf("the range has %d replicas", count)
 	}
@@ -71,5 +71,12 @@ func TestALoweredRuleDropsNoReplicaInAPause(t *testing.T) {
 	w.then(t, "set\nrun 10s")
 	if count := len(w.ranges[0].replicas); count != 2 {
 		t.Errorf("after the pause, the range has %d replicas", count)
+	}
+}
+
+func TestAnAdoptedCopyDropsNoReplicaInAPause(t *testing.T) {
+	w, _ := failOverAmidAMove(t, true, 1)
+	if count := len(w.ranges[0].replicas); count != 3 {
+		t.Errorf("in the pause, the range went to %d replicas", count)
 	}
 }
