@@ -88,7 +88,7 @@ func (l *Leader) gcLoop() {
 		case err != nil || !record.IsOn():
 			// Nothing is logged while garbage collection is off.
 		case isDue && !l.awaitsHolds(record.Policy):
-			err = l.advanceSchedule(true)
+			err = l.advanceSafePoint()
 			if err == nil {
 				advancedAt = l.uptime.now()
 			}
@@ -96,7 +96,8 @@ func (l *Leader) gcLoop() {
 			err = l.logCleared(cleared)
 		case len(record.Samples) == 0 && l.beganAt > 0 && l.awaitsHolds(record.Policy):
 			// If every term is short, nothing would otherwise be overdue, and no alert would fire.
-			err = l.advanceSchedule(false)
+			// A first sample is too young to move the safe point, so it needs no holds.
+			err = l.advanceSafePoint()
 		}
 		if err != nil {
 			slog.Debug("the GC safe point was not moved", "why", err)
@@ -109,8 +110,7 @@ func (l *Leader) awaitsHolds(policy gc.Policy) bool {
 	return l.uptime.now()-l.beganAt < policy.Lapse()
 }
 
-// advanceSchedule logs a sample, and moves the safe point too if the gateways' holds are known.
-func (l *Leader) advanceSchedule(knowsHolds bool) error {
+func (l *Leader) advanceSafePoint() error {
 	// A stock node collects at the safe point, and trusts its mover to have resolved all locks.
 	if hasStockNodes, err := l.hasStockNodes(); hasStockNodes || err != nil {
 		return err
@@ -127,9 +127,6 @@ func (l *Leader) advanceSchedule(knowsHolds bool) error {
 		}
 		sample := gc.Sample{Timestamp: now, Uptime: l.uptime.now()}
 		allowed := record.Advance(sample, l.member.OldestHold(record.Lapse()))
-		if !knowsHolds {
-			allowed = 0
-		}
 		record.NoteCleared(timestamp.Timestamp(l.clearance.lastCleared()))
 		record.HasRun = record.HasRun || allowed != 0
 		former := points.Collected
