@@ -16,4 +16,7 @@ the error to the loop was the first idea, but the loop may be waiting for that v
 **Cost.** A node now also stops for a passing error in the background, until its supervisor starts it again. If most disks of a range are full, it
 serves no reads either.
 
+**A second reading,** by a model, found that a lack of file descriptors ended the process too, which callers can cause. It no longer does. It also asked about a compaction that lacks room
+while flushes still work. That stays fatal: each try fills the disk under the flushes, and without compactions writes hang in the end.
+
 **Tests.** `TestAFlushThatFindsTheDiskFullEndsTheProcess`, and the ailment `full` of `TestSimulatorWithAnAilingNode`, with its mutant.

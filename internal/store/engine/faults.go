@@ -7,9 +7,11 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/logqueue"
 )
@@ -47,13 +49,23 @@ func exitOnFaults(options *pebble.Options, exit Exit) {
 	}
 	options.FS = &tableReadsFS{fs, suspect}
 	options.Logger = pebbleLogger{exit}
+	warnings := rate.Sometimes{Interval: time.Minute}
 	options.EventListener.BackgroundError = func(err error) {
+		if lacksDescriptors(err) {
+			warnings.Do(func() { slog.Warn("raise the limit on open files", "why", err) })
+			return
+		}
 		exit(fmt.Errorf("the database cannot flush or compact its tables (%w): "+
 			"free some space on the disk, or replace it", err))
 	}
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		suspect(info.Path, info.Details)
 	}
+}
+
+// lacksDescriptors is no fault of the disk, and callers can cause it. So it ends no process.
+func lacksDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func noteSuspect(fs vfs.FS, table string) error {
@@ -102,8 +114,7 @@ type tableReadsFS struct {
 
 func (fs *tableReadsFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	lacksDescriptors := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-	if !isTable(name) || lacksDescriptors {
+	if !isTable(name) || lacksDescriptors(err) {
 		return file, err
 	}
 	if err != nil {
@@ -111,6 +122,16 @@ func (fs *tableReadsFS) Open(name string, options ...vfs.OpenOption) (vfs.File, 
 		return nil, err
 	}
 	return &tableFile{file, name, fs}, nil
+}
+
+// GetDiskUsage gives the one error that Pebble does not report as a fault. The figure is only a
+// hint, and some file systems have none.
+func (fs *tableReadsFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
 }
 
 type tableFile struct {

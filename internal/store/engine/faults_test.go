@@ -137,18 +137,20 @@ func TestAReadErrorKeepsANodeDownOnlyWhileItLasts(t *testing.T) {
 }
 
 func TestAFlushThatFindsTheDiskFullEndsTheProcess(t *testing.T) {
-	d := newFaultyDisk(t)
-	d.fail(func(op errorfs.Op) error {
-		if op.Kind != errorfs.OpFileWrite {
-			return nil
+	for failure, isFatal := range map[error]bool{syscall.ENOSPC: true, syscall.EMFILE: false} {
+		d := newFaultyDisk(t)
+		d.fail(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpCreate {
+				return nil
+			}
+			d.fault.Store(nil) // Nothing ends this process, so the next try must succeed.
+			return failure
+		})
+		d.Set(Key('d'), nil)
+		labtest.Must(t, errors.Join(d.Commit(), d.DB.Flush()))
+		if hasEnded := len(d.exits) > 0; hasEnded != isFatal {
+			t.Errorf("after %q, the process has ended: %t", failure, hasEnded)
 		}
-		d.fault.Store(nil) // Nothing ends this process, so the next try must succeed.
-		return syscall.ENOSPC
-	})
-	d.Set(Key('d'), nil)
-	labtest.Must(t, errors.Join(d.Commit(), d.DB.Flush()))
-	if len(d.exits) == 0 || !errors.Is(<-d.exits, syscall.ENOSPC) {
-		t.Error("the flush was simply tried again")
 	}
 }
 
