@@ -1182,3 +1182,8 @@ The test now does that for up to 10 ms, as package `member` would. Its times, se
 
 The case "a clean reboot" of `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne` came 6 s after the disk hung, and so demanded the haste that caused [stop-demotes-slow-member](bugs/stop-demotes-slow-member.md).
 It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment. This has had no second reading.
+## A thief's claim that filled an honest node
+
+In `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges`, the simulator counted a thief's claimed terabyte as used on the honest target, which is sent nothing. The planner now
+[gives up a copy to a full node](bugs/copy-goes-on-to-full-node.md), so the attack ended early, and the mutant "share of a huge copy" passed. The target now reports an empty disk. The checks are unchanged, and the mutant
+is caught again. This has had no second reading.
