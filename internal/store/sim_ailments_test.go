@@ -70,6 +70,7 @@ var ailments = map[string]func(*world, *site){
 	},
 	"deleted": func(w *world, s *site) {
 		w.must(s.node().disk.DB.Flush())
+		time.Sleep(longestStall)         // A compaction that is under way would write the data anew.
 		dump(s.node().disk.DB, nil, nil) // Pebble keeps open the tables that it has read.
 		dir := s.disk.PathJoin("data", currentDir)
 		names, err := s.disk.List(dir)
@@ -95,6 +96,7 @@ var ailments = map[string]func(*world, *site){
 func (s *site) failTables(kind errorfs.OpKind, err error) {
 	s.diskFault = func(op errorfs.Op) error {
 		if op.Kind == kind && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(tickInterval) // Otherwise endless retries would take no simulated time.
 			return err
 		}
 		return nil
