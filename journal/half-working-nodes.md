@@ -22,7 +22,7 @@ The simulator saw none of them, because it mends every fault before it judges.
 **The test.** `TestSimulatorWithAnAilingNode` plays each seed with one node dead, and then hung, slow, full, unreadable, without its tables, and slow to apply. A planner that knows
 nothing keeps offering it every range. Its replicas must be reported within 15 s, and every key must then take each write within 3 s. Four mutants take one remedy away each.
 Its first version failed for hung nodes through its own fault: the simulator's clients send some requests to any node that claims to lead, and waited there.
-Later, one node rightly stayed sound, because a compaction that was under way had replaced its deleted tables. The deletion now waits for that.
+Later, one node rightly stayed sound, because the simulated disk brought its deleted tables back at its restart. The deletion is now synced. The first guess, a compaction, was wrong.
 
 It also found a stall of over 3 s beside a slow node. That node had been told to take a range over, and asked for votes 20 s later. Both others refused it for its short log, campaigned at the
 same moment, and split the vote. Voters that have refused a candidate now campaign 300 ms apart.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // A storm mends its faults before it is judged, so it cannot show that a node which half works
@@ -70,7 +71,6 @@ var ailments = map[string]func(*world, *site){
 	},
 	"deleted": func(w *world, s *site) {
 		w.must(s.node().disk.DB.Flush())
-		time.Sleep(longestStall)         // A compaction that is under way would write the data anew.
 		dump(s.node().disk.DB, nil, nil) // Pebble keeps open the tables that it has read.
 		dir := s.disk.PathJoin("data", currentDir)
 		names, err := s.disk.List(dir)
@@ -80,6 +80,8 @@ var ailments = map[string]func(*world, *site){
 				w.must(s.disk.Remove(s.disk.PathJoin(dir, name)))
 			}
 		}
+		// Otherwise the copy of the disk that follows an exit would have the files again.
+		w.must((&machine.Machine{FS: s.disk}).SyncDir(dir))
 	},
 	"unapplied": func(w *world, s *site) {
 		// It stands for a node that returns to a long log, which leads nothing.
