@@ -1187,3 +1187,13 @@ It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCosts
 In `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges`, the simulator counted a thief's claimed terabyte as used on the honest target, which is sent nothing. The planner now
 [gives up a copy to a full node](bugs/copy-goes-on-to-full-node.md), so the attack ended early, and the mutant "share of a huge copy" passed. The target now reports an empty disk. The checks are unchanged, and the mutant
 is caught again. This has had no second reading.
+
+## Mutants whose test ended at the wrong case
+
+`mutant.Caught` ended a run at its first failure, and then demanded certain words. Many tests keep their cases in a map, so another case that the mutant also breaks could come first.
+"No mark for resolvers" in `TestEachGuardOfALostCommitIsMissedWhenRemoved` failed in that way. If the first failure has other words, all the cases are now run, and that run must fail with the same words as before.
+A mutant that passes gets no second run. This has had no second reading.
+
+## The deaths of a conversion
+
+`TestAConversionAndADropGoOnAfterEveryCrash` no longer counts waits for locks among the calls after which its command dies ([flaky-tests](flaky-tests.md)). Its checks are unchanged. This has had no second reading.

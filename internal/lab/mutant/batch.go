@@ -163,11 +163,11 @@ func (b *batch) build() error {
 func (b *batch) binary() string { return filepath.Join(b.dir, "mutant.test") }
 
 // run runs the tests that match the pattern, as go test would, with one mutant switched on.
-func (b *batch) run(t testing.TB, pattern string, edits []Edit) ([]byte, error) {
+func (b *batch) run(t testing.TB, pattern string, edits []Edit, failsFast bool) ([]byte, error) {
 	root, err := labtest.Root()
 	labtest.Must(t, err)
 	cmd := exec.CommandContext(t.Context(), b.binary(),
-		"-test.run="+pattern, "-test.failfast", "-test.timeout=10m")
+		"-test.run="+pattern, fmt.Sprint("-test.failfast=", failsFast), "-test.timeout=10m")
 	// The client is a module of its own, so its packages are named by their import paths.
 	cmd.Dir = filepath.Join(root, strings.TrimPrefix(b.pkg, "github.com/ledgerline/meridian/"))
 	cmd.Env = append(os.Environ(),

@@ -100,13 +100,19 @@ func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 		return
 	}
 	checkQuotes(t, edits)
-	output, err := batchOf(t, mutant).run(t, run, edits)
+	built := batchOf(t, mutant)
+	expected := regexp.MustCompile(says)
+	output, err := built.run(t, run, edits, true)
+	if err != nil && !expected.Match(output) {
+		// The first failure has ended the run, and the cases in a map come in any order.
+		output, err = built.run(t, run, edits, false)
+	}
 	switch {
 	case err == nil:
 		t.Fatalf("%s in %s passes in spite of %+v:\n%s", run, pkg, edits, output)
 	case !strings.Contains(string(output), "--- FAIL"):
 		t.Fatalf("the mutant did not get as far as failing a test:\n%s", output)
-	case says == "" || !regexp.MustCompile(says).Match(output):
+	case says == "" || !expected.Match(output):
 		t.Fatalf("%s in %s fails, but not with %q:\n%s", run, pkg, says, output)
 	}
 }
