@@ -20,4 +20,4 @@ Raising the limit for all would have hidden a slow frontend in one site.
 
 **Cost.** A frontend 30 ms away pages only above 85 ms. Links that are slow in every round trip for 30 to 60 minutes come to count as distant.
 
-**Tests.** `TestTheUsualRoundTripIsThatOfTheNearestMajority`, and a case in `deploy/alerts_test.yml`.
+**Tests.** `TestTheUsualRoundTripIsThatOfTheNearestMajority`, and a case in `deploy/alerts_test.yml`. The scene passed on real processes, with `promtool`.
