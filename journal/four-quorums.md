@@ -35,6 +35,7 @@ These were weighed on paper, unless a test is named.
 - **A pause must rank above too much load.** Otherwise a large zone's owners fill the only nodes that a small zone's owners can use. With that order, `TestTheLoadIsEvenHoweverTheNodesJoin` found a notary of 13 nodes,
   because its other owners were not looked at again. They now are.
 - **Fewer keepers made a death slower to mend.** In racks of 2+1+1, the dead keeper kept its rack's seat for 10 s, although its neighbour answered. We saw that by reading. A silent keeper now yields at its first failed call.
+- **We weighed only three replicas.** A rule of five for some keys then [stopped at two deaths](bugs/five-replicas-stop-at-two-nodes.md), since its rack was not the main one.
 
 ## Costs
 

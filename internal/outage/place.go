@@ -1,5 +1,7 @@
 package outage
 
+import "maps"
+
 // Place is a zone, or one of its racks. Nodes that lack a label share the place with no name.
 type Place struct {
 	Zone, Rack string
@@ -25,6 +27,19 @@ const mainPercent = 55
 // sure to need each. So the choosers give up nothing to outlast them, and of two places they let
 // the main one have the majority.
 type Main map[Place]bool
+
+// Needs is what the choosers of keepers and notaries must know of the replicas.
+type Needs struct {
+	Main Main
+	// TwoSpare says that some rule has five or more replicas, and so is meant to outlast any two
+	// nodes. A quorum of three would not, so the choosers do not shrink to one for a rack's sake.
+	TwoSpare bool
+}
+
+// Equal says whether the choosers would be told the same.
+func (n Needs) Equal(other Needs) bool {
+	return n.TwoSpare == other.TwoSpare && maps.Equal(n.Main, other.Main)
+}
 
 // Replicas counts the replicas in each place.
 type Replicas map[Place]int

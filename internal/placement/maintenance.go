@@ -13,20 +13,25 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
-	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // maxReplicasCheckedAtOnce bounds the check of maintenance that is made under one hold of the map
 // lock. A zone has millions of replicas, and lookups would wait for seconds.
 const maxReplicasCheckedAtOnce = 20_000
 
-// startMaintenance believes in a cut link only if it is still reported a little later. The peers of
-// a node that has just restarted list it as unheard until their next heartbeats.
+var errTooFewKeepers = fmt.Errorf("%w: too few storage nodes would be left to keep the roll, so "+
+	"timestamps could stop: first end other maintenance, start more nodes, or let the members "+
+	"reach their ports", ErrRefused)
+
+// startMaintenance believes in a cut link only if it is still reported a little later. A node that
+// has just restarted counts as unheard until its peers' next heartbeats, and the leader's next
+// call.
 func (l *Leader) startMaintenance(
 	ctx context.Context, lasting time.Duration, ids []rangemap.NodeID,
 ) error {
 	err := l.tryMaintenance(ctx, lasting, ids)
-	if errors.Is(err, planner.ErrReplicasApart) && machine.Sleep(ctx, EvidenceLifetime) {
+	mayBeStale := errors.Is(err, planner.ErrReplicasApart) || errors.Is(err, errTooFewKeepers)
+	if mayBeStale && machine.Sleep(ctx, EvidenceLifetime) {
 		return l.tryMaintenance(ctx, lasting, ids)
 	}
 	return err
@@ -58,16 +63,15 @@ func (l *Leader) tryMaintenance(
 func (l *Leader) checkKeepersCanStay(m *rangemap.Map, ids []rangemap.NodeID) error {
 	var staying []uint64
 	for _, n := range m.Nodes() {
-		isAway := n.Maintenance || n.Lost || l.now()-n.HeardAt >= notaryDeadAfter
+		isAway := n.Maintenance || n.Lost || l.now()-n.HeardAt >= notaryDeadAfter ||
+			l.failsAsKeeper(uint64(n.ID))
 		if l.hasSeats(l.nodes[n.ID]) && !isAway && !slices.Contains(ids, n.ID) {
 			staying = append(staying, uint64(n.ID))
 		}
 	}
 	loss := outage.Loss{IsDown: func(node uint64) bool { return !slices.Contains(staying, node) }}
-	ledger, _ := roll.LedgerIn(l.record(roll.LedgerKey))
-	if len(staying) < 2 && slices.ContainsFunc(ledger.Quorums(), loss.Stops) {
-		return fmt.Errorf("%w: too few storage nodes would be left to keep the roll, so "+
-			"timestamps could stop: end other maintenance, or start more nodes, first", ErrRefused)
+	if len(staying) < 2 && slices.ContainsFunc(l.keeperQuorums(), loss.Stops) {
+		return errTooFewKeepers
 	}
 	return nil
 }

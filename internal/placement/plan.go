@@ -69,7 +69,7 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	l.planner = planner.New(m, policy, rand.Uint64())
 	l.planner.UseLinks(l.hears)
 	l.planner.UseCuts(l.cannotHear)
-	l.findMainPlaces(m)
+	l.findNeeds(m)
 	return nil
 }
 

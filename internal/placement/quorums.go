@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/outage"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
@@ -45,9 +48,7 @@ func (l *Leader) Quorums() (Quorums, error) {
 		return nil
 	})
 	q.Faults.IsDown = func(node uint64) bool { return !isUp[node] }
-	if ledger, found := roll.LedgerIn(l.record(roll.LedgerKey)); found {
-		q.All = ledger.Quorums()
-	}
+	q.All = l.keeperQuorums()
 	l.seats.mu.Lock()
 	defer l.seats.mu.Unlock()
 	q.Faults.IsCut = l.seats.Cuts()
@@ -57,27 +58,64 @@ func (l *Leader) Quorums() (Quorums, error) {
 	return q, err
 }
 
-// findMainPlaces needs the map lock.
-func (l *Leader) findMainPlaces(m *rangemap.Map) outage.Main {
+// keeperQuorums leaves out the keepers that fail to store the roll. It is empty without a roll.
+func (l *Leader) keeperQuorums() []outage.Quorum {
+	ledger, found := roll.LedgerIn(l.record(roll.LedgerKey))
+	if !found {
+		return nil
+	}
+	quorums := ledger.Quorums()
+	for i := range quorums {
+		quorums[i].Machines = slices.DeleteFunc(quorums[i].Machines, l.failsAsKeeper)
+	}
+	return quorums
+}
+
+func (l *Leader) failsAsKeeper(node uint64) bool {
+	failing := l.failingKeepers.Load()
+	return failing != nil && slices.Contains(*failing, node)
+}
+
+// findNeeds needs the map lock.
+func (l *Leader) findNeeds(m *rangemap.Map) outage.Needs {
 	replicas := outage.Replicas{}
 	for _, n := range m.Nodes() {
 		replicas.Add(n.Labels["zone"], n.Labels["rack"], n.Totals.Replicas)
 	}
-	main := replicas.Main()
-	l.mainPlaces.Store(&main)
-	return main
+	sparesTwo := func(r planner.Rule) bool { return r.Replicas >= 5 }
+	needs := outage.Needs{
+		Main: replicas.Main(), TwoSpare: slices.ContainsFunc(l.planner.Policy().Rules, sparesTwo),
+	}
+	l.needs.Store(&needs)
+	return needs
 }
 
-// MainPlaces returns the places that lately had most of the replicas. It returns false until the
-// term of that fence has been set up. It never waits for the map lock, since the roll must not.
-func (s *Service) MainPlaces(fence leadership.Fence) (main outage.Main, isKnown bool) {
+// Needs returns what the replicas lately needed. It returns false until the term of that fence has
+// been set up. It never waits for the map lock, since the roll must not.
+func (s *Service) Needs(fence leadership.Fence) (needs outage.Needs, isKnown bool) {
+	l := s.leaderOf(fence)
+	if l == nil {
+		return needs, false
+	}
+	if found := l.needs.Load(); found != nil {
+		needs = *found
+	}
+	return needs, true
+}
+
+// NoteFailingKeepers takes the nodes that fail to store the rolls of the term of that fence.
+func (s *Service) NoteFailingKeepers(fence leadership.Fence, nodes []uint64) {
+	if l := s.leaderOf(fence); l != nil {
+		l.failingKeepers.Store(&nodes)
+	}
+}
+
+// leaderOf returns nil unless the term of that fence is the last that was set up.
+func (s *Service) leaderOf(fence leadership.Fence) *Leader {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.leader == nil || s.leader.fence != fence {
-		return nil, false
+		return nil
 	}
-	if found := s.leader.mainPlaces.Load(); found != nil {
-		main = *found
-	}
-	return main, true
+	return s.leader
 }

@@ -50,10 +50,34 @@ func TestMaintenanceIsRefusedIfNobodyCouldTakeOverTheRoll(t *testing.T) {
 	keepers := []uint64{4, 5, 6}
 	ledger, _ := json.Marshal(roll.Ledger{Latest: roll.Roll{Former: keepers, Keepers: keepers}})
 	labtest.Must(t, a.Term().Commit(g.ctx, map[string][]byte{roll.LedgerKey: ledger}))
+	a.service.NoteFailingKeepers(a.leader().Fence(), []uint64{6})
+	if err := a.leader().Maintain(g.ctx, time.Hour, 4); !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("maintenance beside a keeper that stores nothing gives %v", err)
+	}
+	quorums, err := a.leader().Quorums()
+	labtest.Must(t, err)
+	want(t, "the keepers that status counts", quorums.All[0].Machines, []uint64{4, 5})
+	a.service.NoteFailingKeepers(a.leader().Fence(), nil)
 	labtest.Must(t, a.leader().Maintain(g.ctx, time.Hour, 4))
 	if err := a.leader().Maintain(g.ctx, time.Hour, 5); !errors.Is(err, placement.ErrRefused) {
 		t.Errorf("maintenance of two keepers of three gives %v", err)
 	}
+}
+
+func TestTheChoosersLearnOfARuleOfFiveReplicas(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	a.heartbeatAll(1)
+	labtest.Must(t, a.leader().ChangePolicy(g.ctx, func(p *planner.Policy) error {
+		p.Rules[0].Replicas = 5
+		return nil
+	}))
+	a.lead()
+	needs, _ := a.service.Needs(a.leader().Fence())
+	want(t, "two nodes must be spare", needs.TwoSpare, true)
 }
 
 func (s seatedNodes) say(m *member, node uint64, lists pdext.Serving) {

@@ -179,7 +179,7 @@ func (l *Leader) reviewSeatsUntilAChange() {
 func (l *Leader) reviewSeats(isSettled bool) (hasChanged bool, _ error) {
 	review := seats.Review{Generation: l.fence.Generation, IsSettled: isSettled}
 	err := l.besideLookups(func(m *rangemap.Map) error {
-		review.Main = l.findMainPlaces(m)
+		review.Needs = l.findNeeds(m)
 		for _, n := range m.Nodes() {
 			if l.hasSeats(l.nodes[n.ID]) {
 				review.Nodes = append(review.Nodes, l.asNotary(n))

@@ -3,6 +3,8 @@ package roll
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 func TestKeepersThatMayRunAreNotExcusedIfARecoveryCouldGoByThem(t *testing.T) {
@@ -41,7 +43,7 @@ func TestARecoveryWaitsForTheFewKeepersThatAreNotExcused(t *testing.T) {
 
 func TestNoneOfThreeZonesHasHalfOfTheKeepers(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
-	if chosen := choose(nodes, nil, nil); len(chosen) != 3 {
+	if chosen := choose(nodes, nil, outage.Needs{}); len(chosen) != 3 {
 		t.Errorf("the keepers are %v", chosen)
 	}
 }

@@ -48,16 +48,16 @@ func idsOf(nodes []Node) (ids []uint64) {
 // Nodes in maintenance may stop at any moment, but they may also run for hours. So one of them is a
 // keeper if the others would need some place without it. One is enough to make a third place, and
 // too few to be missed.
-func choose(nodes []Node, present []uint64, main outage.Main) []uint64 {
+func choose(nodes []Node, present []uint64, needs outage.Needs) []uint64 {
 	mayStop := func(n Node) bool { return n.IsInMaintenance }
 	staying := slices.DeleteFunc(slices.Clone(nodes), mayStop)
-	best := spread(staying, present, main)
+	best := spread(staying, present, needs)
 	for _, n := range standIns(nodes, present) {
 		fewest := len(neededPlaces(best))
 		if fewest == 0 {
 			break
 		}
-		with := spread(append(staying, n), present, main)
+		with := spread(append(staying, n), present, needs)
 		if len(with) >= minKeepers && len(neededPlaces(with)) < fewest {
 			best = with
 		}
@@ -82,7 +82,7 @@ func standIns(nodes []Node, present []uint64) (found []Node) {
 
 // spread spreads keepers over certificates, then zones and then racks, and otherwise prefers the
 // present ones.
-func spread(nodes []Node, present []uint64, main outage.Main) []Node {
+func spread(nodes []Node, present []uint64, needs outage.Needs) []Node {
 	var chosen []Node
 	limit := seatsPerHolder(nodes)
 	byHolder := map[string]int{}
@@ -109,7 +109,7 @@ func spread(nodes []Node, present []uint64, main outage.Main) []Node {
 		byRack[[2]string{best.Zone, best.Rack}]++
 		left = slices.DeleteFunc(left, func(n Node) bool { return n.ID == best.ID })
 	}
-	return outlastingAnyPlace(chosen, main)
+	return outlastingAnyPlace(chosen, needs)
 }
 
 // neededPlaces returns the zones, and then the racks, whose loss the keepers would not outlast.
@@ -135,16 +135,25 @@ func neededPlaces(keepers []Node) (needed []outage.Place) {
 //
 // Of two places only one can have under half. If neither is the main one, each gets exactly half,
 // unless that costs more than one keeper: few ranges outlast the larger of two places.
-func outlastingAnyPlace(keepers []Node, main outage.Main) []Node {
-	for _, place := range crowdedPlaces(keepers, main) {
-		if fewer, ok := thinned(keepers, place, countOutside(keepers, place)-1); ok {
-			return outlastingAnyPlace(fewer, main)
+func outlastingAnyPlace(keepers []Node, needs outage.Needs) []Node {
+	fewest := minKeepers
+	if needs.TwoSpare && len(countBy(keepers, Node.zone)) <= 2 {
+		fewest = 4 // Any two settle a roll, whether two nodes or the crowded place are lost.
+	}
+	for _, place := range crowdedPlaces(keepers, needs) {
+		others := countOutside(keepers, place)
+		most := others - 1
+		if others+most < fewest {
+			most = others
+		}
+		if fewer, ok := thinned(keepers, place, most); ok && len(fewer) < len(keepers) {
+			return outlastingAnyPlace(fewer, needs)
 		}
 	}
 	for _, place := range neededPlaces(keepers) {
 		halved, ok := thinned(keepers, place, countOutside(keepers, place))
-		isWorthIt := ok && !main[place] && len(halved) == len(keepers)-1
-		if isWorthIt && len(crowdedPlaces(halved, main)) == 0 {
+		isWorthIt := ok && !needs.Main[place] && len(halved) == len(keepers)-1
+		if isWorthIt && len(crowdedPlaces(halved, needs)) == 0 {
 			return halved
 		}
 	}
@@ -153,16 +162,16 @@ func outlastingAnyPlace(keepers []Node, main outage.Main) []Node {
 
 // crowdedPlaces returns those of the needed places that should not be. Among three zones even the
 // main one is such, since the members usually outlast it.
-func crowdedPlaces(keepers []Node, main outage.Main) (crowded []outage.Place) {
+func crowdedPlaces(keepers []Node, needs outage.Needs) (crowded []outage.Place) {
 	for _, place := range neededPlaces(keepers) {
 		placeOf := Node.zone
 		if place.IsRack {
 			placeOf = Node.rack
 		}
 		isOneOfMany := len(countBy(keepers, placeOf)) > 2
-		isBesideMain := !main[place] &&
-			slices.ContainsFunc(keepers, func(n Node) bool { return main[placeOf(n)] })
-		isMainRack := place.IsRack && main[place]
+		isBesideMain := !needs.Main[place] &&
+			slices.ContainsFunc(keepers, func(n Node) bool { return needs.Main[placeOf(n)] })
+		isMainRack := place.IsRack && needs.Main[place]
 		if isBesideMain || (isOneOfMany && !isMainRack) {
 			crowded = append(crowded, place)
 		}

@@ -50,10 +50,10 @@ type Contents struct {
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
-	// Main comes from the range map, and not from the log. AwaitsMain says that a new leader has
+	// Needs comes from the range map, and not from the log. AwaitsNeeds says that a new leader has
 	// yet to look there. It then keeps the present keepers, where it might have to undo a choice.
-	Main       outage.Main
-	AwaitsMain bool
+	Needs       outage.Needs
+	AwaitsNeeds bool
 }
 
 func (c Contents) node(id uint64) (Node, bool) {
@@ -238,6 +238,17 @@ func (p *Publisher) KeepersClock(now time.Duration, state leadership.State) (int
 	return now.Milliseconds() + offsets[len(offsets)/2], true
 }
 
+// Failing returns the nodes whose calls have been failing for longer than a roll may take. Their
+// heartbeats may still be heard, but they are of no use as keepers.
+func (p *Publisher) Failing(now time.Duration) (nodes []uint64) {
+	for id, c := range p.contacts {
+		if c.isFailing && now-c.failingSince >= patience && now-c.endedAt < replaceAfter {
+			nodes = append(nodes, id)
+		}
+	}
+	return sortedSet(nodes)
+}
+
 func (p *Publisher) contact(id uint64) *contact {
 	if p.contacts[id] == nil {
 		p.contacts[id] = new(contact)
@@ -288,7 +299,7 @@ func (p *Publisher) draft(
 func (p *Publisher) keepers(
 	now time.Duration, contents Contents, former []uint64, last Roll,
 ) []uint64 {
-	if contents.AwaitsMain {
+	if contents.AwaitsNeeds {
 		return last.Keepers
 	}
 	present := slices.Concat(former, last.Keepers)
@@ -313,7 +324,7 @@ func (p *Publisher) keepers(
 			unfit = append(unfit, id)
 		}
 	}
-	chosen := choose(fit, present, contents.Main)
+	chosen := choose(fit, present, contents.Needs)
 	unfit = without(unfit, chosen)
 	lacking := min(max(minKeepers-len(chosen), 0), len(unfit))
 	return sortedSet(append(chosen, unfit[:lacking]...))
@@ -374,7 +385,7 @@ func (p *Publisher) calls(
 
 func (p *Publisher) review(now time.Duration, contents Contents, present []uint64) {
 	isRecent := contents.Digest == p.reviewedDigest && now-p.reviewedAt < reviewEvery
-	if isRecent || contents.AwaitsMain {
+	if isRecent || contents.AwaitsNeeds {
 		return
 	}
 	p.reviewedAt = now
@@ -387,7 +398,7 @@ func (p *Publisher) review(now time.Duration, contents Contents, present []uint6
 			hopeful = append(hopeful, n)
 		}
 	}
-	p.hopefuls = choose(hopeful, present, contents.Main)
+	p.hopefuls = choose(hopeful, present, contents.Needs)
 }
 
 // Answered ends a Call. The answer is nil if the call failed.

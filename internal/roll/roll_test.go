@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/outage"
 )
 
 func upTo(n int) (ids []uint64) {
@@ -71,7 +72,7 @@ func TestAStolenCertificateGetsUnderHalfOfTheSeats(t *testing.T) {
 		for i := range honest {
 			nodes = append(nodes, Node{ID: uint64(5000 + i), Holder: fmt.Sprint(i % 2)})
 		}
-		chosen := choose(nodes, upTo(15), nil)
+		chosen := choose(nodes, upTo(15), outage.Needs{})
 		stolen := len(chosen) - len(without(chosen, upTo(2000)))
 		if 2*stolen >= len(chosen) || len(chosen) < minKeepers {
 			t.Errorf("beside %d honest nodes, the thief has %d of %v", honest, stolen, chosen)
@@ -85,7 +86,7 @@ func TestKeepersAreSpreadOverZonesAndStayPut(t *testing.T) {
 		n := Node{ID: id + 1, Zone: fmt.Sprint(id / 100), Rack: fmt.Sprint(id / 10)}
 		nodes = append(nodes, n)
 	}
-	present := choose(nodes[5:], nil, nil)
+	present := choose(nodes[5:], nil, outage.Needs{})
 	byZone := map[uint64]int{}
 	for _, id := range present {
 		byZone[(id-1)/100]++
@@ -93,7 +94,7 @@ func TestKeepersAreSpreadOverZonesAndStayPut(t *testing.T) {
 	if byZone[0] != 5 || byZone[1] != 5 || byZone[2] != 5 {
 		t.Errorf("the zones have %v keepers", byZone)
 	}
-	if again := choose(nodes, present, nil); !slices.Equal(again, present) {
+	if again := choose(nodes, present, outage.Needs{}); !slices.Equal(again, present) {
 		t.Errorf("new nodes have changed the keepers from %v to %v", present, again)
 	}
 }
@@ -254,7 +255,7 @@ func TestAThiefsLabelsDoNotWinItHalfOfTheSeats(t *testing.T) {
 	}
 	nodes = append(nodes, Node{ID: 10, Holder: "thief", Zone: "x"})
 	nodes = append(nodes, Node{ID: 11, Holder: "thief", Zone: "y"})
-	if chosen := choose(nodes, nil, nil); len(chosen) <= 4 {
+	if chosen := choose(nodes, nil, outage.Needs{}); len(chosen) <= 4 {
 		t.Errorf("the thief has two of %v", chosen)
 	}
 }
@@ -280,5 +281,20 @@ func TestMaintenanceLeavesThreeKeepers(t *testing.T) {
 	l.contents.Nodes[0].IsInMaintenance = true
 	if r := l.run(time.Minute).Latest; len(r.Keepers) != minKeepers {
 		t.Errorf("the keepers are %v", r.Keepers)
+	}
+}
+
+func TestAKeeperThatCannotBeReplacedIsStillKnownToFail(t *testing.T) {
+	l := newLeader(3)
+	l.run(time.Second)
+	delete(l.held, 1)
+	l.run(time.Minute)
+	if failing := l.Failing(l.now); !slices.Equal(failing, upTo(1)) {
+		t.Errorf("%v are failing", failing)
+	}
+	l.held[1] = new(Holding)
+	l.run(time.Second)
+	if failing := l.Failing(l.now); len(failing) > 0 {
+		t.Errorf("after its return, %v are failing", failing)
 	}
 }

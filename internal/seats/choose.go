@@ -95,7 +95,7 @@ type choice struct {
 	pool        *pool
 	// loads counts the nodes for which each is a notary.
 	loads map[uint64]int
-	main  outage.Main
+	needs outage.Needs
 }
 
 // judge finds the flaws of some notaries that have, or will have, a place among size seats.
@@ -160,7 +160,7 @@ func (c choice) needsLosablePlace(at level, notaries []*Node, size int) bool {
 			place = outage.RackOf(n.Zone, n.Rack)
 		}
 		isThere := func(other *Node) bool { return n.shares(at, other) }
-		return !c.main[place] && c.pausesWithout(isThere, notaries, size)
+		return !c.needs.Main[place] && c.pausesWithout(isThere, notaries, size)
 	})
 }
 
@@ -191,12 +191,13 @@ func (c choice) best() Seats {
 }
 
 // bestSpread takes three seats in place of five only if that spares the owner a pause, since three
-// allow for no notary with an old disk.
+// allow for no notary with an old disk, and for only one that is dead.
 func (c choice) bestSpread() Seats {
 	candidates := c.candidates()
 	best := c.bestOfSize(candidates, c.sizeFor(candidates))
 	ofBest := c.flawsOf(best)
-	if len(best) < Spread || ofBest[maintenanceFlaw]+ofBest[pauseFlaw] == 0 {
+	mayShrink := ofBest[maintenanceFlaw] > 0 || (ofBest[pauseFlaw] > 0 && !c.needs.TwoSpare)
+	if len(best) < Spread || !mayShrink {
 		return best
 	}
 	few := c.bestOfSize(candidates, fewSeats)

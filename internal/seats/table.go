@@ -52,10 +52,10 @@ type Table struct {
 	unreachable map[uint64][]uint64
 	// mailboxes has the letters that wait for each node.
 	mailboxes map[uint64][]Letter
-	// nodes and main are the input of the last review, and reviewed has the owners for which no
+	// nodes and needs are the input of the last review, and reviewed has the owners for which no
 	// better seats were found among just those nodes.
 	nodes    []Node
-	main     outage.Main
+	needs    outage.Needs
 	reviewed map[uint64]bool
 	// resumeAt is the place in nodes at which the last review made its last choice.
 	resumeAt int
@@ -137,7 +137,7 @@ type Review struct {
 	Generation uint64
 	// Nodes has every node that can have or be a notary, in a lasting order. The table keeps it.
 	Nodes []Node
-	Main  outage.Main
+	Needs outage.Needs
 	// IsSettled says that a restore or a recovery would find every change that is agreed so far.
 	IsSettled bool
 }
@@ -145,11 +145,11 @@ type Review struct {
 // Review returns the records that should change. The caller logs them, and then calls Put for each.
 // It must not begin another review before that.
 func (t *Table) Review(in Review) (changed map[uint64]Record) {
-	if t.reviewed == nil || !slices.Equal(in.Nodes, t.nodes) || !maps.Equal(in.Main, t.main) {
+	if t.reviewed == nil || !slices.Equal(in.Nodes, t.nodes) || !in.Needs.Equal(t.needs) {
 		t.reviewed = map[uint64]bool{}
 	}
 	t.nodes = in.Nodes
-	t.main = in.Main
+	t.needs = in.Needs
 	everyone := newPool(in.Nodes)
 	var unaccused *pool
 	if slices.ContainsFunc(in.Nodes, func(n Node) bool { return n.IsAccused }) {
@@ -182,7 +182,7 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 			t.resumeAt = i
 			best := choice{
 				owner: owner, seated: r.Seats, present: r.target(),
-				unreachable: t.unreachable[owner.ID], pool: p, loads: loads, main: in.Main,
+				unreachable: t.unreachable[owner.ID], pool: p, loads: loads, needs: in.Needs,
 			}.best()
 			next, differs := r.proposing(best, in.Generation)
 			if !differs {

@@ -323,6 +323,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
 - [extra-voter-in-pause](extra-voter-in-pause.md): in a pause, an interrupted move leaves its range with an extra voter.
+- [five-replicas-stop-at-two-nodes](five-replicas-stop-at-two-nodes.md): a range with five replicas stopped when two nodes died.
 - [hard-spread-ignored](hard-spread-ignored.md): after a cancelled merge, two ranges ignore `--spread`, and `status` says HEALTHY.
 - [healthy-before-leaders-move](healthy-before-leaders-move.md): `status` says HEALTHY while a range is led from a zone that its rule bars.
 - [healthy-with-broken-spread](healthy-with-broken-spread.md): `status` says HEALTHY while a hard spread is broken and cannot be mended.
@@ -515,5 +516,6 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-handover](slow-handover.md): a handover that took place was reported as refused.
 - [swapped-address-advice](swapped-address-advice.md): two nodes that swapped addresses were each told to remove the other.
 - [unavailable-while-flowing](unavailable-while-flowing.md): a replaced majority called timestamps unavailable while they flowed.
+- [uncallable-keeper-counts](uncallable-keeper-counts.md): `status` counted a keeper that stored no roll.
 - [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.
 - [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.

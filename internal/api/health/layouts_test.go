@@ -63,7 +63,7 @@ type fleet struct {
 	*testing.T
 	layout    layout
 	nodes     []placement.QuorumNode
-	main      outage.Main
+	needs     outage.Needs
 	now       time.Duration
 	state     leadership.State
 	publisher *roll.Publisher
@@ -106,7 +106,7 @@ func (f *fleet) settle() *fleet {
 }
 
 func (f *fleet) stepRoll() (hasChanged bool) {
-	contents := roll.Contents{Main: f.main}
+	contents := roll.Contents{Needs: f.needs}
 	for i, n := range f.nodes {
 		contents.Nodes = append(contents.Nodes, roll.Node{
 			ID: uint64(i + 1), Zone: n.Zone, Rack: n.Rack, IsInMaintenance: n.IsInMaintenance,
@@ -129,7 +129,7 @@ func (f *fleet) stepRoll() (hasChanged bool) {
 }
 
 func (f *fleet) stepSeats() (hasChanged bool) {
-	review := seats.Review{Generation: 1, IsSettled: true, Main: f.main}
+	review := seats.Review{Generation: 1, IsSettled: true, Needs: f.needs}
 	for i, n := range f.nodes {
 		id := uint64(i + 1)
 		review.Nodes = append(review.Nodes, seats.Node{
@@ -249,13 +249,34 @@ func (f *fleet) checkStatus() {
 func TestServiceOutlastsWhateverTheReplicasDoInEveryLayout(t *testing.T) {
 	for _, l := range layouts() {
 		f := newFleet(t, l)
-		for _, f.main = range f.mains() {
+		for _, f.needs.Main = range f.mains() {
 			f.settle().checkStatus()
 			for _, place := range f.places() {
-				if stops := f.stopsWithout(inPlace(place)); stops != "" && !f.main[place] {
+				stops := f.stopsWithout(inPlace(place))
+				if stops != "" && !f.needs.Main[place] {
 					t.Errorf("in %v, with most replicas in %v, the loss of %v stops %s",
-						l, f.main, place, stops)
+						l, f.needs.Main, place, stops)
 				}
+			}
+		}
+	}
+}
+
+// Among three zones, three keepers are still chosen if a zone would otherwise have half.
+func TestFiveReplicasKeepTheirNotariesAndTheRollWithoutAnyTwoNodes(t *testing.T) {
+	for _, l := range layouts() {
+		f := newFleet(t, l)
+		if len(f.nodes) < 5 {
+			continue
+		}
+		f.settle().needs.TwoSpare = true
+		if r := f.settle().ledger.Latest; len(l) <= 2 && !r.IsSettledBy(r.Keepers[2:]) {
+			t.Errorf("in %v, the keepers are %v", l, r.Keepers)
+		}
+		for i := range f.nodes {
+			s := f.seats.Of(uint64(i + 1)).Seats
+			if !s.Majority(s[:len(s)-2].Has) {
+				t.Errorf("in %v, node %d has the seats %v", l, i+1, s)
 			}
 		}
 	}

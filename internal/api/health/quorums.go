@@ -75,5 +75,6 @@ func (o *Overview) noteQuorumBound() {
 	}
 	o.Notes = append(o.Notes, fmt.Sprintf("The replicas could lose %s, but the roll's keepers or "+
 		"some node's notaries could not. They move within seconds if other nodes can take "+
-		"over. If this lasts, start or remove the silent nodes, or add to the small racks.", loss))
+		"over. If this lasts, start or remove the silent nodes, let the members reach "+
+		"every node's port, or add to the small racks.", loss))
 }

@@ -92,14 +92,15 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 	var signer signer
 	for {
 		publisher.Want(p.wanted(term))
+		p.placing.NoteFailingKeepers(term.Fence(), publisher.Failing(p.dialer.Machine.Now()))
 		state := p.member.State()
 		var commit map[string][]byte
 		var calls []roll.Call
 		// The state is of this term only if that has outlasted the reading.
 		if contents, ok := log.read(state); ok && p.leads(term) {
-			main, isKnown := p.placing.MainPlaces(term.Fence())
-			contents.Main = main
-			contents.AwaitsMain = !isKnown
+			needs, isKnown := p.placing.Needs(term.Fence())
+			contents.Needs = needs
+			contents.AwaitsNeeds = !isKnown
 			commit, calls = publisher.Step(p.dialer.Machine.Now(), state, contents)
 		}
 		if commit != nil {
