@@ -143,7 +143,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"no old log ends the reserve", inSim, "TestARollbackIntoTheReserve", `P\d`,
 			canvassGo, "len(voters) == len(n.otherVoters())", "true"},
 		{"one zone has most keepers", inSim, "TestTimestampsOutlastTheLargest", "no answer",
-			"internal/roll/keepers.go", "outlastingAnyPlace(chosen, main)", "chosen"},
+			"internal/roll/keepers.go", "outlastingAnyPlace(chosen, needs)", "chosen"},
 		{"a thief's labels drop keepers", inRoll, "TestAThiefsLabels", "the thief has",
 			"internal/roll/keepers.go", "!oneHolderHasHalf(fewer) ||", "true ||"},
 		{"there is no reserve", inSim, "TestAWholeGroupServesFrom", "no answer",
