@@ -358,7 +358,7 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		hasHeardAll := c.IsConclusive && s.hasHeardEveryNode(p.State)
 		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
-		p.State.Records = roll.WithUnread(p.State.Records, c.witnesses)
+		p.State.Records = roll.WithUnread(p.State.Records, c.newest, c.witnesses)
 	}
 	if c.mayLackRebuild {
 		p.caveat("The storage nodes %s may be the only ones that know of a later `meridian range "+

@@ -34,6 +34,9 @@ const (
 type Missed struct {
 	// Unread are the keepers that a recovery did not hear, and that no leader has heard since.
 	Unread []uint64 `json:"unread,omitempty"`
+	// Since is the newest roll that a recovery found, if those keepers could have settled a later
+	// one. That may have had new keepers, so any node that shows one counts as unread too.
+	Since Version `json:"since,omitzero"`
 	// Removed are the nodes that their rolls have as gone for good, until the log does too.
 	Removed []uint64 `json:"removed,omitempty"`
 	// Unverified has, for each of those keepers, what rests on its word alone.
@@ -55,19 +58,24 @@ func MissedFrom(record []byte) Missed {
 
 // record returns nil if there is nothing to keep.
 func (m Missed) record() []byte {
-	if len(m.Unread)+len(m.Removed)+len(m.Unverified) == 0 {
+	if len(m.Unread)+len(m.Removed)+len(m.Unverified) == 0 && m.Since == (Version{}) {
 		return nil
 	}
 	return encode(m)
 }
 
-// WithUnread returns the records for a generation whose recovery has not heard these keepers.
-func WithUnread(records map[string][]byte, keepers []uint64) map[string][]byte {
+// WithUnread returns the records for a generation whose recovery has not heard these keepers of
+// the newest roll that it found.
+func WithUnread(records map[string][]byte, newest Roll, keepers []uint64) map[string][]byte {
 	if len(keepers) == 0 {
 		return records
 	}
 	m := MissedFrom(records[MissedKey])
 	m.Unread = sortedSet(append(m.Unread, keepers...))
+	isConclusive := newest.Judge(without(newest.Counted(), keepers), nil).IsConclusive
+	if !isConclusive && m.Since == (Version{}) {
+		m.Since = newest.Version
+	}
 	records = maps.Clone(records)
 	records[MissedKey] = m.record()
 	return records
@@ -99,14 +107,15 @@ func (p *Publisher) takeMissed(state leadership.State, contents Contents) map[st
 		answer := p.shown[keeper]
 		r := answer.Roll
 		isSigned := r != nil && r.Cluster == state.Cluster && r.Digest == DigestOf(answer.Records)
-		isUnread := slices.Contains(m.Unread, keeper)
+		isLater := m.Since != Version{} && m.Since.Before(answer.Version)
+		isUnread := isLater || slices.Contains(m.Unread, keeper)
 		excluded := contents.excludedBy(answer.Records)
 		if isSigned {
 			maps.Copy(commit, contents.lackedRevocations(answer.Records))
 		}
 		if isUnread && isSigned {
 			m.Removed = append(m.Removed, excluded.Removed...)
-		} else if isUnread {
+		} else if isUnread && len(m.Unverified) < 2*maxKeepers {
 			m.Unverified[keeper] = excluded.bounded()
 		}
 	}

@@ -68,10 +68,13 @@ func TestWhoseWordALeaderTakesForAMissedRoll(t *testing.T) {
 		"former keeper": {showing: []uint64{19, 20}, unread: upTo(20), isTaken: true},
 		"one keeper":    {showing: []uint64{1}, unread: upTo(3), unverified: 1},
 		"one name":      {showing: upTo(3), unread: upTo(3), shareAName: true, unverified: 3},
+		"newer, signed": {showing: []uint64{2}, unread: upTo(1), isSigned: true, isTaken: true},
+		"newer keepers": {showing: []uint64{2, 3}, unread: upTo(1), isTaken: true},
 		"heard before":  {showing: upTo(3)},
 	} {
 		l := newRestoredLeader(20)
-		l.state.Records = WithUnread(l.state.Records, c.unread)
+		found := Roll{Version: beforeAnyRoll, Keepers: c.unread, Former: c.unread}
+		l.state.Records = WithUnread(l.state.Records, found, c.unread)
 		l.contents.Records = l.state.Records
 		records := map[string][]byte{"revoked/admin/bob": []byte("{}"), "removed": {1}}
 		missed := Roll{

@@ -117,6 +117,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [restore-forgets-removal](restore-forgets-removal.md): a restore took back a node whose removal had been confirmed.
 - [restore-forgets-restarts](restore-forgets-restarts.md): after a restore, a node that had restarted since the backup counted as not answering.
 - [restore-forgets-revocation](restore-forgets-revocation.md): a restore forgot a revocation that had been confirmed.
+- [restore-ignores-newer-keepers-removal](restore-ignores-newer-keepers-removal.md): a removal was still forgotten if its keepers had joined after the backup.
 - [restore-lead-adds-up](restore-lead-adds-up.md): restores in quick succession made timestamps go back, with every clock right.
 - [restore-old-address](restore-old-address.md): after a restore, a running node kept the address and labels of the backup.
 - [restore-overwrites-later-roll](restore-overwrites-later-roll.md): a restore beside switched-off keepers forgot a revocation that they all held.
