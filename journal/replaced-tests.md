@@ -826,12 +826,16 @@ that it ran at level 2, four showed a wrong answer once the only survivor of a r
 | The marked `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` requires both refusals, switches the old nodes off, and restores with the new one. | Its old steps are now refused twice. It still demands that the rebuilt value is read after the old nodes have returned. |
 | With storage nodes, torture's `forgotten-majority` and `old-member-meets-stale` confirm a change of settings while one member is cut off. | They still demand silence. Survivors that lack nothing but ceilings now rightly recover by themselves. |
 | `TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait` requires that the printed command asks for `--switched-off c`, and then gives it. | A command that could be pasted with that flag in it would give the operator's word unread. |
-| `TestAGroupIsRecoveredFromItsStalestMember` demands a refusal, and then names the lost members. `TestASecuredGroupIsRecoveredByAnAdminOnly` names them too. | The first one's survivor has rebooted, and [could be a copy](bugs/reserve-by-name.md). The second may lose them before the first roll is stored. Nobody but their author has read these changes. |
+| `TestAGroupIsRecoveredFromItsStalestMember` demands a refusal, and then names the lost members. `TestASecuredGroupIsRecoveredByAnAdminOnly` names them too. | The first one's survivor has rebooted, and [could be a copy](bugs/reserve-by-name.md). The second may lose them before the first roll is stored. A model that did not write it found the first stricter on the refusal. Both are weaker in that they no longer demand a recovery without the flag. |
 | The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |
 
 ## The promise check
 
-No second reader has checked these yet.
+A model that did not write it read the changes to `judge.go`, and to the scenarios of reboots, old disks, restores and the long outage. It found them **weaker** in `P1/clock`, in the time for `recover` and `restore`,
+and in `reboots`, `memory-rolled-back`, `forked-log` and `deadlines`. Each follows a narrower promise or a longer wait of the product, so none hides a fault that the documents deny.
+`hard-case` and its two siblings no longer play a laggard that lacks only time, and `restore-unmounted` no longer meets the planner. Two scenarios no longer take their `node remove` from `status`.
+A register's write now has its time limit twice, and a read in `thief-replies` has 5 s instead of 1 s. `status`, `long-outage`, `returned-node` and `drain-and-restore` are stricter.
+That reading did not cover `lying-node`, the last form of `unreadable-values`, or the ports of the clients' scenarios to `client/txn`.
 
 Its registers, inserts and bank are now transactions: of one key at a chosen replica, or through `client/txn`. No limit of a judge has changed, but
 `P1/clock` lets time stand still once most keepers have been away for 25 s, and `recover` and `restore` get 75 s instead of 30 s, since they now wait for up to 36 s.
@@ -967,25 +971,31 @@ remove two rules at once, so they no longer show that their own rule is needed.
 
 `TestTheCommandPlaysEventsOnARealGroup` waited after each event for half a second without a long wait. So it judged speed, and five
 copies whose members shared one core ran for minutes. Its successor, `TestTheCommandMeasuresEverythingOnARealGroup`, is **less
-strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. This has had no second reading.
+strict**: it covers the set-up and the steady state, and no test now plays an event on real processes.
+
+A model that did not write it agrees that the old test judged speed, and that the successor is weaker. It also passes if no route is looked up. It once passed with no timestamp answered, which has been mended.
+Neither test guards a promise of the product.
 
 ## Paced polls
 
 `TestASaturatedFrontendPollsLessOften` went with the rule that it tested, which [did not pay](every-core.md). No release had either.
-strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. A second reader, a model, agrees that the old test judged speed, and finds
-two more losses: the successor passes if no timestamp is answered, and if no route is looked up. Neither test guards a promise of the product.
 
 ## Voters that were put back
 
-In `groupsim`, the mutant `promise-to-the-absent` got a test of its own, and `absent-voter-elects` now removes the floor instead of the wait. No second reader has seen this.
+In `groupsim`, the mutant `promise-to-the-absent` got a test of its own, and `absent-voter-elects` now removes the floor instead of the wait.
+
+A model that did not write it found the first **weaker**: it is caught because the lease moves, and no longer by a broken promise. So it shows that the rule is there, but not that it is needed.
+The second has since been changed again, to let a voter make up for a vote in doubt at once, and must still break a promise. Their former test still runs against the real code.
 
 ## Nonces for probes
 
 No test was removed for [late-answers](bugs/late-answers.md). `TestALetterForAnotherBranchPassesNoRead` gave both branches the same counter, and now gives them the same nonces.
-The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers. Neither change has had a second reading.
+The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers.
 The same then happened to the ban check's probes and to lists of unchanged ranges: the mutants of `TestOnlyEvidenceFromAfterARequestsArrivalCounts` and
 `TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower` quote the new lookups. `TestNoncesDifferUnlessBothGeneratorAndClockRepeat` has moved to package `nonce`.
 A second reader, a model, read the diffs of these last three, and found them as strict. The test of lists has gained a case.
+
+A model that did not write it found the first two as strict too. The mutant must fail with the same words, and equal nonces are the worst case for the two branches.
 
 ## Zones
 
@@ -1071,7 +1081,10 @@ and record. Range 21 had met the rule at conf_ver 9, by 14.2 s. From 15.0 to 16.
 The finding was at 15.9 s, when all eight ranges had passed conf_ver 9. Both sets of voters were 2+2+1, so the judge was wrong.
 
 Its successor reads each replica's role by `ScanRegions`, and demands the rule of both sets. It was also proposed to allow one voter too many, but that would pass a plain range of six.
-`TestBothHalvesOfAJointConfigurationMustMeetTheRule` plants such a range, a move between zones, and a learner in a voter's place. The successor has had no second reader.
+`TestBothHalvesOfAJointConfigurationMustMeetTheRule` plants such a range, a move between zones, and a learner in a voter's place.
+
+A model that did not write it found the old judge wrong, and the successor as strict on each range that it sees. But it accepts any scan of eight or more ranges, of at most 100,
+and does not check that they cover every key. It also repeats a scan that is too short, which gives a late move more time. In those two ways it is slightly **weaker**.
 
 `false-routes` and `bad-entries` keep their judges and limits. Only [how they reach their faults](runs/promise-check-of-fleets.md#faults-that-were-not-reached) has changed.
 
@@ -1160,40 +1173,80 @@ its limits on a real timer. Each step now also lasts 10 ms, as the gateway's ste
 Models that wrote none of them read the changes above, from "A revocation that no keeper can save" on. They called the revocation's test weaker, as its entry says, and the others as strict,
 apart from those under "Members that ask the keepers first". The restore's scene first replaced all of the plan's records, and on their advice now drops only the new one.
 Another read "The lead of a new generation", and found that test exact, with a longer wait. The mutant "doubted time has not passed" is now caught by a wrong time, and not by a wrong order, which is weaker.
-The changes to the two later tests of revocations, and to the greedy relay, have had no second reading.
+
+A model that did not write it found `TestRevokingACertificateSparesAnotherIssuersWithTheSameNumber` **weaker**: its last step accepts two answers, and checks the exit status of neither.
+It still demands that the certificate is refused. `TestRevokeSaysWhenItIsInForceEverywhere` and the greedy relay are as strict. None of the three hides a fault.
 
 ## A mutant that was caught by one of three cases
 
 "A node counts twice" in `TestMutantsOfTheRouteCheckerAreCaught` failed in CI. It was always caught, but in 1,861 of 9,000 runs by a later case than the one that it names, since that one needs
-the agreement to arrive before the objection. A new case fixes that order in simulated time, and two mutants now name it. All the old cases stay. This has had no second reading.
+the agreement to arrive before the objection. A new case fixes that order in simulated time, and two mutants now name it. All the old cases stay.
+
+A model that did not write it found it as strict. The real code must pass one more case, and both mutants must still accept a route that a replica objects to.
 
 ## A storm that killed a voter during a demotion
 
 `TestCongestionStorms` kills a minority at its end only if all members vote. It judged that by the applied list, and so killed one of two voters if a demotion was still in the log ([slow-disk-and-loss](bugs/slow-disk-and-loss.md)).
 It now looks at the logs too. Its limits and seeds are unchanged. `TestTwoMembersComeBackIfTheThirdDiesDuringADemotion` succeeds the marked `TestTwoMembersServeDespiteASlowDiskAndLoss`. It stages that history, with a roll,
-and demands service within the 45 s of a recovery, where the old test demanded an election within 40 s that the promises rule out. This has had no second reading.
+and demands service within the 45 s of a recovery, where the old test demanded an election within 40 s that the promises rule out.
+
+A model that did not write it agrees that the storm was wrong by the promises, but found both tests **weaker**. The storm kills nobody if any log lacks a vote, even the stale log of a member whose demotion was undone long ago.
+The successor plays one seed, begins its 45 s after 2 s, and needs a roll. So the product has not changed: two live members of three still wait for a recovery, and without a roll for an operator.
 
 ## A removal that meets a demotion
 
 `TestAFullDiskCostsNoHealthyMemberItsVote` removes a member 10.1 s after its disk has filled. Such a member is now demoted at that very time, and in 1 of 20 plays the leader answered "try again".
-The test now does that for up to 10 ms, as package `member` would. Its times, seeds and checks are unchanged. This has had no second reading.
+The test now does that for up to 10 ms, as package `member` would. Its times, seeds and checks are unchanged.
+
+A model that did not write it found it as strict. Only `ErrBusy` is tried again, which package `member` hides from its callers too, and the removal of a healthy member must still be refused.
 
 ## A clean reboot beside a hung disk
 
 The case "a clean reboot" of `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne` came 6 s after the disk hung, and so demanded the haste that caused [stop-demotes-slow-member](bugs/stop-demotes-slow-member.md).
-It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment. This has had no second reading.
+It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment.
+
+A model that did not write it agrees that it is **weaker**, and found that the old case was not wrong. Its disk never came back, and a clean reboot in the first 10 s of that now costs a recovery of about 40 s, which a dead member does not.
+So the test's name is untrue for those seconds. A leader cannot tell that disk from a slow one, so one of the two cases had to give way. But no test now bounds the outage after that clean reboot.
+
 ## A thief's claim that filled an honest node
 
 In `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges`, the simulator counted a thief's claimed terabyte as used on the honest target, which is sent nothing. The planner now
 [gives up a copy to a full node](bugs/copy-goes-on-to-full-node.md), so the attack ended early, and the mutant "share of a huge copy" passed. The target now reports an empty disk. The checks are unchanged, and the mutant
-is caught again. This has had no second reading.
+is caught again.
+
+A model that did not write it found it as strict. The simulator was wrong, the next test in that file makes the same correction, and the attack now lasts longer.
 
 ## Mutants whose test ended at the wrong case
 
 `mutant.Caught` ended a run at its first failure, and then demanded certain words. Many tests keep their cases in a map, so another case that the mutant also breaks could come first.
 "No mark for resolvers" in `TestEachGuardOfALostCommitIsMissedWhenRemoved` failed in that way. If the first failure has other words, all the cases are now run, and that run must fail with the same words as before.
-A mutant that passes gets no second run. This has had no second reading.
+A mutant that passes gets no second run.
+
+A model that did not write it found it right for cases in a map, but slightly **weaker** for all other mutants. One whose test depends on timing gets two tries at the expected words,
+and the first failure is not shown, even if it was a panic or a timeout. A mutant must still fail in both runs, so none that survives is hidden.
 
 ## The deaths of a conversion
 
-`TestAConversionAndADropGoOnAfterEveryCrash` no longer counts waits for locks among the calls after which its command dies ([flaky-tests](flaky-tests.md)). Its checks are unchanged. This has had no second reading.
+`TestAConversionAndADropGoOnAfterEveryCrash` no longer counts waits for locks among the calls after which its command dies ([flaky-tests](flaky-tests.md)). Its checks are unchanged.
+
+A model that did not write it found it slightly **weaker**. The command no longer dies just after a refused prewrite, or after any `CheckTxnStatus`, even one that has rolled a dead run's primary lock back.
+The cause of the failure in CI is only inferred, so a fault of the product is not ruled out.
+
+## Other changes since d4217329
+
+A model that did not write them compared the tests, simulators and models of 07bb7493 with those of d4217329, and found these changes unrecorded. It only read, here and above, and ran nothing.
+
+| change | is it as strict? |
+|---|---|
+| `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | **No.** It gains the clash, but repeats the addition of a settled member. It no longer plays the overlap, which was [the bug](bugs/overlapping-member-add.md). |
+| `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | In part. It now catches a mutant of the count of survivors. But it no longer plays the case in its comment, in which both disks could be old. |
+| `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. [The bug](bugs/quiet-gateway-stays-abroad.md) is open, and keeps its marked scene. |
+| A scene of an open bug is played up to 8 times, not 4 (52d9e5bb). | Yes. A bug has more chances to show, and no such scene passes for a fix. |
+| The scenes of 48 fixed bugs are deleted. | That is the rule for scenes. But those scripts no longer run on real processes, and this reading did not compare each with its fix's test. |
+| The ailment "deleted" of `TestSimulatorWithAnAilingNode` first waited for compactions, and now syncs its deletion instead (931efce1, 5c8f4db4). | Yes. The simulated disk had undone the fault. |
+| The store's simulator sends no stray requests, and stays at level 2, while it plays an ailment. | Yes for the storms, which keep both. The new test does not cover a request that strays to a hung node. |
+| `decide` in `groupsim` looks at the roll only when the applied index has moved. | Yes. The state changes only then. |
+| `spec/resume.pml` lets a member keep a sounder log, and a regrouping or a recovery prefer it. | Yes. That follows the code. Every old check stays, and a new one has a variant that must fail. |
+| Six mutants quote new code: `demote-in-five`, `promise-not-durable`, "one zone has most keepers", "a minority recovers by itself", "a keeper has only a wall clock" and "no question goes round a cut link". | Yes. Each removes the same rule, and the same test must fail with the same words. |
+
+One earlier change was not recorded here either. Since b7b7da01 the suite gives a simulator that yields to other tests three times as long before it counts as hung. No limit within a test has changed by that.
