@@ -190,6 +190,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [second-reading-of-gc-and-doubt](runs/second-reading-of-gc-and-doubt.md) | Trials of garbage collection beside unread locks, and of floors under congestion. |
 | [second-reading-of-pacing](runs/second-reading-of-pacing.md) | The pacer, stock clients' distances, probes for a successor, and the switches that are off. |
 | [second-reading-of-members](runs/second-reading-of-members.md) | Trials of the members' floors, small groups, the roll and recoveries. |
+| [second-reading-of-limits](runs/second-reading-of-limits.md) | A reading of the arguments that thirteen limits have no whole fix. |
 | [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
 | [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |
 | [real-machines](runs/real-machines.md) | The peak load, sick machines and a lost leader on 67 machines, against a3ea655. |
