@@ -21,6 +21,10 @@ The second rule also ends the stop that [demoted-for-full-disk](demoted-for-full
 **A failed try.** At first the members still never recovered. `checkDead` counted the full member among those that could elect a leader.
 And once it was demoted, the check of a removal no longer saw it, so that the sound follower could be removed. `TestAFullDiskCostsNoHealthyMemberItsVote` caught that.
 
+**A stop that the fix caused.** If the sound follower returned from a long absence, the leader proposed the demotion at once. That follower was still in doubt, so its acknowledgement did not count, and no doubt ends during such a change.
+The full member still made a majority, so no floor was taken either. `TestAMemberThatReturnsIsNotDemotedInFavourOfAFullDisk` showed it. The demotion now waits until the doubt has ended, and a failed disk keeps no leader from a floor during a change.
+`TestAMemberReturnsBeforeOrDuringTheDemotionOfAFullDisk` stages both.
+
 **Cost.** A member that was demoted for its disk no longer counts in quorum checks. If one of the other two then dies, timestamps stop at once, where they used to go on below the last ceiling.
 
 **Test.** `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne`, in groupsim, plays each of 24 histories with the member dead, and then with its disk hung.

@@ -40,6 +40,9 @@ func (n *Node) shouldDemote(silent *peer) bool {
 		return false
 	}
 	return slices.ContainsFunc(n.successors(), func(p *peer) bool {
+		if !n.countsFollower(p) {
+			return false // Only with the third voter can the leader end that doubt without a floor.
+		}
 		bothWrite := n.diskFitness() != Sick && (p.last.Fitness != Sick || p.last.Leaving)
 		return bothWrite && slices.Contains(p.last.Unheard, silent.ID())
 	})

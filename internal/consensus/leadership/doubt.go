@@ -155,6 +155,9 @@ func (n *Node) tendDoubts() {
 		r.nextLesson = lesson{n.knows.asOf, n.log.lastIndex()}
 	}
 	following := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool {
+		if n.changingMembers() && p.diskHasFailed() {
+			return true // It can neither commit the change, nor end a doubt while that is pending.
+		}
 		return !n.up(p) || !n.isInContact(p) || !n.admitted(p) || p.confirmedTerm != r.term
 	})
 	if n.isMajorityWith(following, n.countsFollower) {

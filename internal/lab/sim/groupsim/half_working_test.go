@@ -159,6 +159,32 @@ func TestAStopDuringAnothersSlowWriteCostsNoVote(t *testing.T) {
 	})
 }
 
+// The member that returns is in doubt, and during a demotion the third cannot vouch for it.
+func TestAMemberReturnsBeforeOrDuringTheDemotionOfAFullDisk(t *testing.T) {
+	for _, isProposed := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			s.Latency = pick(s.World, 200*time.Microsecond, 5*time.Millisecond)
+			c.Lag = pick(s.World, 0, 50*time.Millisecond)
+			c.HangDisk(true)
+			s.Run(3 * time.Second)
+			if isProposed {
+				s.Run(6900 * time.Millisecond)
+				s.RunUntil(2*time.Second, s.mayLackAVote)
+			}
+			b.Kill()
+			s.Run(13 * time.Second)
+			term := a.Status().Term
+			b.Start()
+			s.Run(2 * time.Second)
+			s.mustCommit()
+			if !isProposed && a.Status().Term != term {
+				t.Fatal("a needless election")
+			}
+		})
+	}
+}
+
 func TestAPauseOfAllDoesNotPassForAFailedDisk(t *testing.T) {
 	play(t, 3, func(s scene) {
 		_, _, c := s.three()
