@@ -1250,3 +1250,8 @@ A model that did not write them compared the tests, simulators and models of 07b
 | Six mutants quote new code: `demote-in-five`, `promise-not-durable`, "one zone has most keepers", "a minority recovers by itself", "a keeper has only a wall clock" and "no question goes round a cut link". | Yes. Each removes the same rule, and the same test must fail with the same words. |
 
 One earlier change was not recorded here either. Since b7b7da01 the suite gives a simulator that yields to other tests three times as long before it counts as hung. No limit within a test has changed by that.
+
+## Scenes that detours had spoiled
+
+Five mutants survived once members passed messages on around a cut link. `growAndPutBack` now cuts its isolated members from each member that it adds, too. `TestAMemberThatOnlyTheLeaderCannotReachKeepsItsVote` now fails at any demotion,
+since a member that was wrongly demoted gets its vote back by a detour. Both keep their checks, times and seeds. This has had no second reading.

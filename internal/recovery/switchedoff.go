@@ -67,10 +67,10 @@ func (s Survey) oldMembers(listed leadership.Members, c rollCall) leadership.Mem
 	return all
 }
 
-// survivor returns nil unless a member has stored its promise, or can be expected to.
+// survivor returns nil unless a member has answered, and can store a promise.
 func (s Survey) survivor(m leadership.Member, cluster uint64) *leadership.RecoveryInfo {
 	info := s.answerOf(m, cluster)
-	if info == nil || cannotWrite(info) || (s.promised != 0 && !hasPromised(info, s.promised)) {
+	if info == nil || cannotWrite(info) {
 		return nil
 	}
 	return info

@@ -12,6 +12,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [change-while-stopping](change-while-stopping.md): a leader that was stopping could undo its last change.
 - [commits-behind-tcp](commits-behind-tcp.md): timestamps fell 7 s behind the clock, because a lossy link stalled every commit.
 - [creeping-queue](creeping-queue.md): a queue in the network came to pass for the path, until timestamps collapsed.
+- [deaf-voter-prevents-floor](deaf-voter-prevents-floor.md): beside a link that was cut one way, five running members committed nothing.
 - [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
 - [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.
 - [fast-keeper-stalls-timestamps](fast-keeper-stalls-timestamps.md): one storage node's fast clock turns a pause of 3 s into half a minute without timestamps.

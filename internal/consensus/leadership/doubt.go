@@ -155,6 +155,9 @@ func (n *Node) tendDoubts() {
 		r.nextLesson = lesson{n.knows.asOf, n.log.lastIndex()}
 	}
 	following := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool {
+		if p.last.IsCut && n.Now-p.confirmed > maxGap {
+			return true // It is heard, but does not hear.
+		}
 		if n.changingMembers() && p.diskHasFailed() {
 			return true // It can neither commit the change, nor end a doubt while that is pending.
 		}

@@ -164,3 +164,10 @@ func TestThreeOfFiveServeThoughTheLongestLogIsBesideACutLink(t *testing.T) {
 		s.mustSettle(2 * time.Second)
 	})
 }
+
+// The two that return are in doubt, and the leader can end that only by a floor.
+func TestAVoterThatDoesNotHearTheLeaderKeepsItFromNoFloor(t *testing.T) {
+	if violations := lastingFaultStorm(5321, nil); violations != nil {
+		t.Fatal(violations)
+	}
+}

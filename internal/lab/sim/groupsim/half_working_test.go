@@ -2,6 +2,7 @@ package groupsim
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -55,17 +56,23 @@ func (w *World) recoverUnattended() (begun *int) {
 	return begun
 }
 
-// timeToCommit is how long the group takes to raise its ceiling past the present, and then serve.
+// comesBack says whether the group raises its ceiling past the present, and then serves.
+func (w *World) comesBack() bool {
+	beganMillis := epochMillis + w.now.Milliseconds()
+	w.Quiet = true
+	hasCommitted := w.RunUntil(2*time.Minute, func() bool {
+		leader := w.Leader()
+		return leader != nil && leader.node.State().ClockMillis > beganMillis
+	})
+	w.Quiet = false
+	return hasCommitted && w.Serves(time.Minute)
+}
+
+// timeToCommit is how long that takes.
 func (s scene) timeToCommit() time.Duration {
 	s.t.Helper()
 	began := s.now
-	s.Quiet = true
-	hasCommitted := s.RunUntil(2*time.Minute, func() bool {
-		leader := s.Leader()
-		return leader != nil && leader.node.State().ClockMillis > epochMillis+began.Milliseconds()
-	})
-	s.Quiet = false
-	if !hasCommitted || !s.Serves(time.Minute) {
+	if !s.comesBack() {
 		s.t.Fatal("the group does not come back")
 	}
 	if v := s.Violations(); v != nil {
@@ -329,3 +336,39 @@ func TestARebootBesideAVerySlowMemberStopsNoPromptMajority(t *testing.T) {
 		}
 	}
 }
+
+// lastingFaultStorm has one fault that never ends, among others that do.
+func lastingFaultStorm(seed uint64, trace io.Writer) []string {
+	w := New(seed, []int{3, 3, 5}[seed%3])
+	w.Trace = trace
+	w.Serves(time.Second)
+	w.keepRoll(3)
+	w.recoverUnattended()
+	w.Quiet = true
+	w.Latency = pick(w, 200*time.Microsecond, 10*time.Millisecond)
+	w.after(w.upTo(15*time.Second), func() {
+		if seed%2 == 0 {
+			pick(w, w.Members...).HangDisk(true)
+		} else {
+			pick(w, everyCutLink(3)...).cut(w)
+		}
+	})
+	for range 5 {
+		m := pick(w, w.Members...)
+		away := w.upTo(pick(w, time.Second, 4*time.Second, 15*time.Second))
+		pick(w, m.Crash, m.Reboot, func() { m.Freeze(away, false) })()
+		w.after(away, m.Start)
+		w.Run(w.upTo(pick(w, time.Second, 12*time.Second)))
+	}
+	w.Run(15 * time.Second)
+	if !w.comesBack() {
+		for _, m := range w.Members {
+			w.tracef("%+v", m.Status())
+		}
+		w.violatef("the group does not come back")
+	}
+	return w.Violations()
+}
+
+//suite:long
+func TestStormsBesideALastingFault(t *testing.T) { eachSeed(t, *seeds/50, lastingFaultStorm) }

@@ -39,7 +39,7 @@ var harms = map[string][]string{
 	"no answer within": {
 		"no-last-chance", "old-release-unverified", "resigning-unverifies", "stopped-is-demoted",
 		"dispute-with-an-old-leader", "removal-shown-early", "time-not-taken",
-		"alive-by-an-old-list", "commit-does-not-count", "demote-on-one-word",
+		"alive-by-an-old-list", "commit-does-not-count",
 		"elect-by-the-best-log", "elect-with-a-shorter-log", "regroup-only-with-an-idle-disk",
 		"removal-confirmed-early", "removed-never-asks", "rival-proposers-wait",
 	},
@@ -125,7 +125,7 @@ var harms = map[string][]string{
 	"a term that its disk does not have": {"vote-before-disk"},
 	"they have recovered":                {"count-only-voters"},
 	"a running member has no vote":       {"no-detour-for-an-election"},
-	"a member is demoted":                {"blame-the-disk-for-a-pause"},
+	"a member is demoted":                {"blame-the-disk-for-a-pause", "demote-on-one-word"},
 	"a stays at entry":                   {"fork-overlooked", "longer-fork-overlooked"},
 	"on the word of a deposed leader":    {"deposed-leader-judges"},
 	"handing over, changing members":     {"probe-for-ever"},

@@ -114,7 +114,9 @@ func TestAMemberThatOnlyTheLeaderCannotReachKeepsItsVote(t *testing.T) {
 		far := s.followers()[0]
 		s.Cut(leader, far)
 		s.Cut(far, leader)
-		s.Run(30 * time.Second)
+		if s.RunUntil(30*time.Second, func() bool { return len(s.checker.members.Voters()) < 3 }) {
+			t.Fatal("a member is demoted")
+		}
 		leader.Kill()
 		s.mustServe(time.Second)
 	})

@@ -271,11 +271,13 @@ func (s scene) growAndPutBack(voters []*Member, late *Member) {
 	late.Start()
 	s.Run(time.Second)
 	s.AddMember(leader)
+	s.Isolate(cutOff...) // A new member would otherwise pass their messages on.
 	s.Run(time.Second)
 	for _, m := range cutOff {
 		s.remove(leader, m)
 		s.Run(time.Second)
 		s.AddMember(leader)
+		s.Isolate(cutOff...)
 		s.Run(time.Second)
 	}
 	// Entries are lost, as they would have been before the growth. The order must hold.
