@@ -1238,7 +1238,7 @@ A model that did not write them compared the tests, simulators and models of 07b
 
 | change | is it as strict? |
 |---|---|
-| `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | **No.** It gains the clash, but repeats the addition of a settled member. It no longer plays the overlap, which was [the bug](bugs/overlapping-member-add.md). |
+| `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | **No.** It gains the clash, but repeats the addition of a settled member. It no longer plays the overlap, which was [the bug](bugs/overlapping-member-add.md). The overlap has since been restored, under its old name. |
 | `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | In part. It now catches a mutant of the count of survivors. But it no longer plays the case in its comment, in which both disks could be old. |
 | `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. [The bug](bugs/quiet-gateway-stays-abroad.md) is open, and keeps its marked scene. |
 | A scene of an open bug is played up to 8 times, not 4 (52d9e5bb). | Yes. A bug has more chances to show, and no such scene passes for a fix. |
@@ -1250,6 +1250,11 @@ A model that did not write them compared the tests, simulators and models of 07b
 | Six mutants quote new code: `demote-in-five`, `promise-not-durable`, "one zone has most keepers", "a minority recovers by itself", "a keeper has only a wall clock" and "no question goes round a cut link". | Yes. Each removes the same rule, and the same test must fail with the same words. |
 
 One earlier change was not recorded here either. Since b7b7da01 the suite gives a simulator that yields to other tests three times as long before it counts as hung. No limit within a test has changed by that.
+
+## Two mutants that new safeguards had masked
+
+`TestALeaderThatIsPutBackTakesNoTimeFromTheWallClocks` forged an echo of the present moment, which [no longer counts](bugs/late-answer-hides-rollback.md). It now echoes the leader's last message.
+The mutant `empty-need-not-promise` now also removes [the check of late survivors](bugs/unpromised-survivor.md). Both mutants are caught again, with the same words. This has had no second reading.
 
 ## Scenes that detours had spoiled
 

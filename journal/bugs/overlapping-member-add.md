@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestARepeatedAdditionIsToldFromAClash` covers the core's part.
+**Test.** `TestARepeatedAdditionIsToldFromAClash` and `TestAnAdditionThatOverlapsItselfIsToldSo` cover the core's part.

@@ -262,10 +262,14 @@ func TestALeaderThatIsPutBackTakesNoTimeFromTheWallClocks(t *testing.T) {
 		a.WallOffset = 0
 		s.loses = func(_, _ *Member, m leadership.Message) bool { return m.Raft != nil }
 		// This stands for a leader that has not heard a since the snapshot.
-		s.rewrites = func(_, to *Member, m *leadership.Message) {
+		lastSent := a.monotonic()
+		s.rewrites = func(from, to *Member, m *leadership.Message) {
+			if from == a {
+				lastSent = m.Sent
+			}
 			if to == a {
-				m.Echo = a.monotonic()
-				m.EchoAge = 0
+				m.Echo = lastSent
+				m.EchoAge = a.monotonic() - lastSent
 			}
 		}
 		w.Heal()

@@ -3,6 +3,7 @@ package groupsim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
@@ -15,6 +16,26 @@ func TestARepeatedAdditionIsToldFromAClash(t *testing.T) {
 			if err == nil || errors.Is(err, leadership.ErrAlreadyMember) != isRepeated {
 				t.Errorf("at %s, the addition ends with: %v", addr, err)
 			}
+		}
+	})
+}
+
+func TestAnAdditionThatOverlapsItselfIsToldSo(t *testing.T) {
+	play(t, 3, func(s scene) {
+		leader := s.Leader()
+		m := s.AddMember(leader)
+		var err error
+		repeat := func() bool {
+			leader.Do(func(n *leadership.Node, now leadership.Time) {
+				err = n.AddMember(now, 0, m.name, m.listed().Addr)
+			})
+			return !errors.Is(err, leadership.ErrBusy)
+		}
+		if repeat() {
+			t.Fatalf("the calls do not overlap: %v", err)
+		}
+		if !s.RunUntil(time.Second, repeat) || !errors.Is(err, leadership.ErrAlreadyMember) {
+			t.Fatalf("the second call ends with: %v", err)
 		}
 	})
 }
