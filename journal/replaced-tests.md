@@ -1206,7 +1206,7 @@ The case "a clean reboot" of `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne`
 It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment.
 
 A model that did not write it agrees that it is **weaker**, and found that the old case was not wrong. Its disk never came back, and a clean reboot in the first 10 s of that now costs a recovery of about 40 s, which a dead member does not.
-So the test's name is untrue for those seconds. A leader cannot tell that disk from a slow one, so one of the two cases had to give way. But no test now bounds the outage after that clean reboot.
+So the test's name is untrue for those seconds. A leader cannot tell that disk from a slow one, so one of the two cases had to give way. On its advice, `TestACleanRebootJustAfterADiskFillsCostsOnlyARecovery` now bounds the outage after that clean reboot.
 
 ## A thief's claim that filled an honest node
 
@@ -1239,7 +1239,7 @@ A model that did not write them compared the tests, simulators and models of 07b
 | change | is it as strict? |
 |---|---|
 | `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | **No.** It gains the clash, but repeats the addition of a settled member. It no longer plays the overlap, which was [the bug](bugs/overlapping-member-add.md). The overlap has since been restored, under its old name. |
-| `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | In part. It now catches a mutant of the count of survivors. But it no longer plays the case in its comment, in which both disks could be old. |
+| `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | In part. It now catches a mutant of the count of survivors. But it no longer plays the case in its comment, in which both disks could be old. Both cases have been played since. |
 | `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. [The bug](bugs/quiet-gateway-stays-abroad.md) is open, and keeps its marked scene. |
 | A scene of an open bug is played up to 8 times, not 4 (52d9e5bb). | Yes. A bug has more chances to show, and no such scene passes for a fix. |
 | The scenes of 48 fixed bugs are deleted. | That is the rule for scenes. But those scripts no longer run on real processes, and this reading did not compare each with its fix's test. |

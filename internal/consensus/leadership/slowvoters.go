@@ -28,7 +28,8 @@ func (n *Node) outpacesVoters() bool {
 		p := n.peer(m.ID())
 		return m.Name == n.self.Name || (n.up(p) && p.roundTrip < leadableRoundTrip)
 	}
-	return len(verified) >= majorityOf(len(n.members().Voters())) &&
+	// An old list may have only one voter, which cannot be far from itself.
+	return len(verified) >= max(majorityOf(len(n.members().Voters())), 2) &&
 		!slices.ContainsFunc(verified, mayLead) && n.members().CanRecoverWith(isPrompt)
 }
 

@@ -221,14 +221,30 @@ func TestAMemberThatNeverStartedCostsNoRecoveryItsMajority(t *testing.T) {
 
 // Both may have been given votes since, and then both of the survivors' disks could be old.
 func TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes(t *testing.T) {
+	for _, rebooted := range []int{1, 2} {
+		s := sceneWithRoll(t, 0, 3)
+		a, b, c := s.three()
+		s.addTwoThatDoNotStart()
+		c.Kill()
+		s.powerCut([]*Member{a, b}[2-rebooted:]...)
+		s.Run(2 * time.Second)
+		if s.outcomeOf(recoveryRun{asked: a, unattended: true}) == nil {
+			t.Fatal("they have recovered")
+		}
+	}
+}
+
+// Here alone a full disk costs more than a dead member, since it may as yet be a slow one.
+func TestACleanRebootJustAfterADiskFillsCostsOnlyARecovery(t *testing.T) {
 	s := sceneWithRoll(t, 0, 3)
-	a, b, c := s.three()
-	s.addTwoThatDoNotStart()
-	c.Kill()
+	_, b, c := s.three()
+	s.recoverUnattended()
+	c.HangDisk(true)
+	s.Run(6 * time.Second)
+	s.stop(b)
 	s.powerCut(b)
-	s.Run(2 * time.Second)
-	if s.outcomeOf(recoveryRun{asked: a, unattended: true}) == nil {
-		t.Fatal("they have recovered")
+	if took := s.timeToCommit(); took > 45*time.Second {
+		t.Fatalf("that took %v", took)
 	}
 }
 
