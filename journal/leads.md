@@ -311,3 +311,7 @@ These come from independent checks by models, on a crowded machine. None has a t
 | Each reader that raises a primary lock rewrites its whole value. Beside a write of 8 MB and 200 reads a second, another `Put` took 3.5 s. | Seen, with no control. |
 | `Txn.Scan` copies every buffered value. | Read. |
 | PD's `ResetTSOClient` may bypass the guard of `WrapPD`. | Read. |
+| When all three disks of a range filled, all three nodes exited within 4 s. | Seen at 9e8a1226, and not compared with an earlier build. |
+| A repair that meets a bad block keeps a second node down, which stops all ranges that the two share. | Read, at 9e8a1226. |
+| If the majority needs a member whose syncs take 5 to 9 s, timestamps stop, and `status` blames the storage nodes. It also says "hangs or is full" of syncs of 0.9 s. | Seen, at 65ee0746 too. |
+| `TestSimulatorRepeatsItself` failed once, for seed 1 with a trace. | Seen on an overloaded machine. 24 more runs of that seed agreed, six of them amid pauses. |
