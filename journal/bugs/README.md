@@ -411,6 +411,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [stock-old-timestamp](stock-old-timestamp.md): PD's client can return an old timestamp, or 0.
 - [stock-reused-address](stock-reused-address.md): etcd's client and PD's HTTP client use another cluster that has taken an address.
 - [stock-start-beside-cut-leader](stock-start-beside-cut-leader.md): PD's client cannot start on a host that is cut from the leader alone.
+- [stock-start-beside-cut-relay](stock-start-beside-cut-relay.md): PD's client cannot start on a host that is cut from the relay that it is given.
 - [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
 - [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.

@@ -23,6 +23,6 @@ greeting, and chooses among those and itself.
 
 **Cost.** One more question between members for each client that starts. A client that was given only one address now stays there, until that member has 64.
 
-**What is left.** Beyond those 64, and wherever clients are sent to relays, the frontend is still one that the client has not been seen to reach.
+**What is left.** Beyond those 64, and wherever clients are [sent to relays](stock-start-beside-cut-relay.md), the frontend is still one that the client has not been seen to reach.
 
 **Test.** `TestAStartingClientIsGivenOnlyAMemberThatItHasGreeted`.

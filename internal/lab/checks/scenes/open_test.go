@@ -86,6 +86,11 @@ func TestRaisedBudgetIgnored(t *testing.T) {
 	play(t, "raised-budget-ignored")
 }
 
+func TestStockStartBesideCutRelay(t *testing.T) {
+	knownbug.Expect(t, "stock-start-beside-cut-relay", "FAULT: ")
+	play(t, "stock-start-beside-cut-relay")
+}
+
 func TestZoneWithEmptyNodeIsRepaired(t *testing.T) {
 	knownbug.Expect(t, "zone-with-empty-node-is-repaired", "FAULT: ")
 	play(t, "zone-with-empty-node-is-repaired")
