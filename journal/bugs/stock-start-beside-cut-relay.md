@@ -4,7 +4,7 @@
 
 **Found by** a model that read the steering while it fixed [stock-start-beside-cut-leader](stock-start-beside-cut-leader.md).
 
-**What it takes.** One cut link, in a cluster whose relays take stock clients: one without TLS, or with `--trust-relays`.
+**What it takes.** One cut link, in a cluster with `--trust-relays`.
 
 **How it showed.** The client reached all three members, and got no timestamp in 20 s.
 
@@ -12,5 +12,7 @@
 if a fleet of over 64 is given only one address.
 
 **A fix, not yet tried.** Start such a client at a member, and move it afterwards. That costs every start a move, which can fail a request, and a move across the cut still stalls the client until it asks again.
+
+**A wrong guess.** That a cluster without TLS needs no such flag for this. The scene passed without it.
 
 **Test.** `TestStockStartBesideCutRelay`, which is marked as expected to fail.

@@ -3,8 +3,10 @@
 # CONTROL=1 cuts no link.
 . "$(dirname "$0")/../lib.sh"
 
-cluster 3 0
-relay r1
+plan 3
+for m in m1 m2 m3; do member $m --trust-relays; done
+within 30 meridian init && within 30 meridian timestamp || broken init
+relay r1 --trust-relays
 within 30 meridian ready "${ip[r1]}:2390" || broken relay
 sleep 5
 host gw
