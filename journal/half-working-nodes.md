@@ -28,3 +28,13 @@ It also found a stall of over 3 s beside a slow node. That node had been told to
 same moment, and split the vote. Voters that have refused a candidate now campaign 300 ms apart.
 
 It has no slow links and no real planner. Nor does it have a disk that is only somewhat slow, which the planner handles by the node's own score.
+
+**Still open: the check's `hung-disks`.** It freezes the disk of a node that leads every range, twice, and allows a register 5 s without a write. These are the longest gaps, from one run for each cell:
+
+| four cores of a shared machine | before these fixes | after |
+|---|---|---|
+| for that run alone | 3.3 and 4.5 s | 3.4 and 4.3 s |
+| saturated by both runs and a simulator | 10.2 and 9.4 s | 7.1 and 4.4 s |
+
+So it still fails on starved cores, and has little room on idle ones. There its writers wait out 1 s at the hung node several times, and seem not to turn to the followers, so an idle range waits until that node counts as dead.
+The lone run after the fixes also failed later, with a gap of 5.7 s while a member's disk hung. That gap began 7 s after the fault, when both other members called their own disks slow, so the machine's shared disk probably stalled.

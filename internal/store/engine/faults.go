@@ -52,7 +52,7 @@ func exitOnFaults(options *pebble.Options, exit Exit) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	options.EventListener.BackgroundError = func(err error) {
 		if lacksDescriptors(err) {
-			warnings.Do(func() { slog.Warn("raise the limit on open files", "why", err) })
+			warnings.Do(func() { slog.Warn("raise the limit on open files", "why", err.Error()) })
 			return
 		}
 		exit(fmt.Errorf("the database cannot flush or compact its tables (%w): "+
