@@ -21,6 +21,9 @@ const (
 	extraPerReturn    = 250 * time.Millisecond
 	extraDecayPerTick = 20 * time.Millisecond
 	maxExtraTimeout   = 15 * time.Second
+	// A pause of this node's own is a sign of overload too, but only up to maxExtraForPause. A
+	// longer one was a freeze, which says nothing of how soon the others answer.
+	maxExtraForPause = 3 * time.Second
 	// deafAfter is in messages, of which a peer sends one a second. It is beyond the link's
 	// timeout, so a peer that is called deaf has already taken this node for dead.
 	deafAfter = 5
@@ -40,6 +43,9 @@ type peerHealth struct {
 	suspicion suspicion.Detector
 	// extraTimeout is added to the silence after which a node is taken for dead.
 	extraTimeout time.Duration
+	// recentPause is this node's own, and decays likewise. Only the links need it, since their
+	// clock runs on through a pause, and that of suspicion does not.
+	recentPause time.Duration
 	// checkedAt is the time of the last check, and so of the loop's last tick.
 	checkedAt time.Duration
 
@@ -100,11 +106,12 @@ func (h *peerHealth) findChanged(mesh *link.Mesh, now time.Duration) map[uint64]
 	// If this tick is late, this node was itself paused or starved, and could hear nobody
 	// meanwhile.
 	ownPause := now - h.checkedAt - tickInterval
-	h.extraTimeout = min(max(h.extraTimeout-extraDecayPerTick, ownPause, 0), maxExtraTimeout)
+	h.recentPause = max(h.recentPause-extraDecayPerTick, min(ownPause, maxExtraTimeout), 0)
+	h.extraTimeout = max(h.extraTimeout-extraDecayPerTick, min(ownPause, maxExtraForPause), 0)
 	h.checkedAt = now
 	clear(h.returning)
 	check := func(node uint64) {
-		extra := h.extraTimeout
+		extra := max(h.extraTimeout, h.recentPause)
 		if h.silent[node] {
 			extra = 0 // A longer timeout must not revive a node. Only a message from it does.
 		}

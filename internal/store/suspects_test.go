@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -19,16 +20,20 @@ func newRestingCluster(t *testing.T, build func(*testing.T, int, int) *cluster) 
 	return c
 }
 
-// awaitTakeover asks the followers as a gateway does while its call to node 1 is late. Its limit is
-// in simulated time.
 func (c *cluster) awaitTakeover(old route, key []byte) {
+	c.awaitTakeoverWithin(1100*time.Millisecond, old, key)
+}
+
+// awaitTakeoverWithin asks the followers as a gateway does while its call to node 1 is late. The
+// limit is in simulated time.
+func (c *cluster) awaitTakeoverWithin(limit time.Duration, old route, key []byte) {
 	began := time.Now()
 	c.await("a follower serves", func() bool {
 		_, second := c.readAt(old, 2, key)
 		_, third := c.readAt(old, 3, key)
 		return second == nil || third == nil
 	})
-	if took := time.Since(began); took > 1100*time.Millisecond && seeded.Simulated() {
+	if took := time.Since(began); took > limit && seeded.Simulated() {
 		c.t.Errorf("the takeover took %v", took)
 	}
 }
@@ -52,6 +57,30 @@ func TestOnlyARangeInUseReplacesASuspectAtOnce(t *testing.T) {
 				t.Error("the idle range has had an election too")
 			}
 		})
+	}
+}
+
+func TestAnEarlierFreezeDoesNotHideTheNextFailure(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newRestingCluster(t, newClusterForPartitions)
+	var frozen sync.WaitGroup
+	for _, h := range c.hosts {
+		frozen.Go(func() { h.inspect(func(*node) { time.Sleep(maxExtraTimeout) }) })
+	}
+	frozen.Wait()
+	time.Sleep(time.Second)
+	c.awaitQuiescence()
+	old := c.routeTo(testKey(0))
+	c.hosts[0].side.Store(1)
+	began := time.Now()
+	c.awaitTakeoverWithin(3*time.Second, old, testKey(0))
+	c.await("the idle range has a new leader", func() bool {
+		return c.routeTo(testKey(1)).leader > 1
+	})
+	if took := time.Since(began); took > 7*time.Second && seeded.Simulated() {
+		t.Errorf("the idle range kept its leader for %v", took)
 	}
 }
 

@@ -199,6 +199,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [cut-link-keeps-merge-frozen](cut-link-keeps-merge-frozen.md): one cut link during a merge stops the source range until the link is back.
 - [cut-link-wakes-all-ranges](cut-link-wakes-all-ranges.md): one cut link between storage nodes keeps thousands of idle ranges awake.
 - [deaf-leader](deaf-leader.md): a node whose port was blocked stopped the idle ranges that it led.
+- [earlier-pause-hides-lost-zone](earlier-pause-hides-lost-zone.md): after storage nodes had paused, a zone's loss stopped transfers for about as long again.
 - [early-commit](early-commit.md): a crash in a large turn gave a range two leaders.
 - [endless-splits](endless-splits.md): a range that no bound divides is split without end.
 - [huge-bound](huge-bound.md): a range that 0.1.0 split at a key of over 256 KiB has no route.

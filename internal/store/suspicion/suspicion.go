@@ -34,6 +34,9 @@ const (
 	// for minPatience. That is three round trips between continents.
 	minPatience = 500 * time.Millisecond
 	slack       = 3
+	// maxExtraPatience bounds what an overload adds to that. The return of a zone looks like one,
+	// and must not hide the next failure from the ranges that are in use.
+	maxExtraPatience = 1500 * time.Millisecond
 	// memory is the time constant with which a slow answer is forgotten.
 	memory = 30 * time.Second
 	// deadAfter is the link's own limit. An answer that takes longer is a return, and not slowness.
@@ -106,7 +109,7 @@ func (d *Detector) Doubt(node uint64) (mustChallenge bool) {
 }
 
 // Tick lets time pass, and returns the peers to be challenged again. It forgets those that are not
-// wanted. extra is the time that this node allows for its own recent pauses.
+// wanted. extra is the time that this node allows for an overload.
 func (d *Detector) Tick(
 	passed, extra time.Duration, isWanted func(node uint64) bool,
 ) (toChallenge []uint64) {
@@ -122,7 +125,7 @@ func (d *Detector) Tick(
 		}
 		age := d.now - p.challengedAt
 		patience := min(max(minPatience, slack*p.slowest), deadAfter)
-		p.isSuspect = p.isSuspect || age > patience+extra
+		p.isSuspect = p.isSuspect || age > patience+min(extra, maxExtraPatience)
 		p.isHung = p.isHung || min(age+overdueAfter, d.now-p.loopAt) > deadAfter+extra
 		if d.now >= p.repeatAt {
 			p.repeatAt = d.now + min(max(age/2, minRepeat), maxRepeat)
