@@ -211,6 +211,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [promise-check-of-the-shield](runs/promise-check-of-the-shield.md) | A record under TLS, with five members, relays and a large fleet, judged by another checker. |
 | [promise-check-of-recoveries](runs/promise-check-of-recoveries.md) | A record of every client, through power cuts, recoveries and a restore, with a verdict on each promise. |
 | [cost-of-the-fixes-since-92fad4cc](runs/cost-of-the-fixes-since-92fad4cc.md) | Timestamps, failovers and transfers, timed alternately against 92fad4cc. |
+| [outages-without-a-script](runs/outages-without-a-script.md) | Tries at repeating the pauses beside a lost zone, and the slow return of a fleet. |
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |
