@@ -1206,7 +1206,7 @@ The case "a clean reboot" of `TestAMemberThatCannotWriteCostsNoMoreThanADeadOne`
 It now comes after 12 s, which is weaker. `TestAStopDuringAnothersSlowWriteCostsNoVote` demands the opposite for the earlier moment.
 
 A model that did not write it agrees that it is **weaker**, and found that the old case was not wrong. Its disk never came back, and a clean reboot in the first 10 s of that now costs a recovery of about 40 s, which a dead member does not.
-So the test's name is untrue for those seconds. A leader cannot tell that disk from a slow one, so one of the two cases had to give way. On its advice, `TestACleanRebootJustAfterADiskFillsCostsOnlyARecovery` now bounds the outage after that clean reboot.
+So the test's name is untrue for those seconds. A leader cannot tell that disk from a slow one, so one of the two cases had to give way. On its advice, `TestACleanRebootJustAfterADiskFillsCostsOnlyARecovery` now plays the old moment again, with one seed and a roll, and bounds the outage at 45 s.
 
 ## A thief's claim that filled an honest node
 
@@ -1238,8 +1238,8 @@ A model that did not write them compared the tests, simulators and models of 07b
 
 | change | is it as strict? |
 |---|---|
-| `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | **No.** It gains the clash, but repeats the addition of a settled member. It no longer plays the overlap, which was [the bug](bugs/overlapping-member-add.md). The overlap has since been restored, under its old name. |
-| `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | In part. It now catches a mutant of the count of survivors. But it no longer plays the case in its comment, in which both disks could be old. Both cases have been played since. |
+| `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | Yes, since feb08631. It gained the clash, but dropped the overlap, which was [the bug](bugs/overlapping-member-add.md). The old test is back beside it, and now proves that the calls overlap. It allows 1 s for the answer, where it allowed 0.1 s. |
+| `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | Stricter, since 61ecc8b8. One reboot catches a mutant of the count of survivors, and the case in which both disks could be old is played again. |
 | `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. [The bug](bugs/quiet-gateway-stays-abroad.md) is open, and keeps its marked scene. |
 | A scene of an open bug is played up to 8 times, not 4 (52d9e5bb). | Yes. A bug has more chances to show, and no such scene passes for a fix. |
 | The scenes of 48 fixed bugs are deleted. | That is the rule for scenes. But those scripts no longer run on real processes, and this reading did not compare each with its fix's test. |
@@ -1254,9 +1254,24 @@ One earlier change was not recorded here either. Since b7b7da01 the suite gives 
 ## Two mutants that new safeguards had masked
 
 `TestALeaderThatIsPutBackTakesNoTimeFromTheWallClocks` forged an echo of the present moment, which [no longer counts](bugs/late-answer-hides-rollback.md). It now echoes the leader's last message.
-The mutant `empty-need-not-promise` now also removes [the check of late survivors](bugs/unpromised-survivor.md). Both mutants are caught again, with the same words. This has had no second reading.
+The mutant `empty-need-not-promise` now also removes [the check of late survivors](bugs/unpromised-survivor.md). Both mutants are caught again, with the same words.
+
+A model that did not write it found the test as strict: the forged answer still seems to take no time, and now gets past the check of echoes. The mutant is slightly **weaker**. It removes that check for all members,
+and so no longer shows that the clause for empty ones is needed by itself. Its test is unchanged, and the check has a test of its own. Neither change hides a fault.
 
 ## Scenes that detours had spoiled
 
 Five mutants survived once members passed messages on around a cut link. `growAndPutBack` now cuts its isolated members from each member that it adds, too. `TestAMemberThatOnlyTheLeaderCannotReachKeepsItsVote` now fails at any demotion,
-since a member that was wrongly demoted gets its vote back by a detour. Both keep their checks, times and seeds. This has had no second reading.
+since a member that was wrongly demoted gets its vote back by a detour. Both keep their checks, times and seeds.
+
+A model that did not write it found the second test stricter, since it looks after every event. Its mutant `demote-on-one-word` must now fail with "a member is demoted", and so no longer shows an outage.
+`growAndPutBack` is as strict: its comment always asked for a voter that is cut off, and `Isolate` cuts only the members that exist. Neither hides a fault, since it was mutants that passed, and not the product that failed.
+
+## Other changes since 07bb7493
+
+A model that did not write them compared the tests of 1d426ec0 with those of 07bb7493. It only read, here and in the two sections above, and ran nothing.
+
+| change | is it as strict? |
+|---|---|
+| The mutant "members echo holds" quotes new code (15719c41). | Yes. It removes the same rule, and must fail with the same words. |
+| `timeToCommit` leaves its waiting to `comesBack`. | Yes. The conditions and limits are the same. |
