@@ -308,7 +308,7 @@ func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
 	c.hostOf(2).inspect(func(n *node) {
 		clear(n.peers.silent)
 		for _, r := range n.replicas {
-			candidate := r.PeerOn(3)
+			candidate := r.PeerOn(1) // So node 2 is the first of those that refuse.
 			n.stepRaft(r, candidate, &raftpb.Message{
 				Type: raftpb.MsgVote.Enum(), From: &candidate.Id, To: &r.self.Id,
 				Term: new(r.Term + 1), Context: []byte("CampaignTransfer"), // No lease delays it.
@@ -351,7 +351,7 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 			clear(n.peers.silent)
 			n.stamps.IsCutOff.Store(false)
 			r := n.replicas[id]
-			candidate := r.PeerOn(3)
+			candidate := r.PeerOn(1) // So node 2 is the first of those that refuse.
 			term := r.Term + 1
 			receive := func(what raftpb.MessageType, context string) {
 				n.stepRaft(r, candidate, &raftpb.Message{
