@@ -1279,7 +1279,7 @@ A model that did not write them compared the tests of 1d426ec0 with those of 07b
 ## Voters that campaign in turn, and a handover amid finalizing
 
 Voters that refuse a candidate now campaign one after another, so that they do not split the vote. The two tests `TestAVoterWithALongerLogCampaignsSoon...` watched the second of them.
-They now take node 1 as the candidate, and so watch the first, with the same times. The second voter waits one heartbeat longer than before, which no test bounds. That is weaker.
+They now have the other voter count as silent, and so watch the first, with the same times. The second voter waits one heartbeat longer than before, which no test bounds. That is weaker.
 
 `TestARollingUpgradeARollbackAndFinalizingUnderLoad` failed once, when the leader handed over to a nearer member 17 ms after `upgrade finalize` had arrived. The command rightly said that its outcome was unknown.
 The upgrade tests now repeat a command after that answer, and after no other. Neither change has had a second reading.

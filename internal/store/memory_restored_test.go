@@ -307,8 +307,9 @@ func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
 	var state raft.StateType
 	c.hostOf(2).inspect(func(n *node) {
 		clear(n.peers.silent)
+		n.peers.silent[1] = true // So no other voter has its turn first.
 		for _, r := range n.replicas {
-			candidate := r.PeerOn(1) // So node 2 is the first of those that refuse.
+			candidate := r.PeerOn(3)
 			n.stepRaft(r, candidate, &raftpb.Message{
 				Type: raftpb.MsgVote.Enum(), From: &candidate.Id, To: &r.self.Id,
 				Term: new(r.Term + 1), Context: []byte("CampaignTransfer"), // No lease delays it.
@@ -349,9 +350,10 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 		id := c.routeTo(testKey(i)).Region.Id
 		c.hostOf(2).inspect(func(n *node) {
 			clear(n.peers.silent)
+			n.peers.silent[1] = true // So no other voter has its turn first.
 			n.stamps.IsCutOff.Store(false)
 			r := n.replicas[id]
-			candidate := r.PeerOn(1) // So node 2 is the first of those that refuse.
+			candidate := r.PeerOn(3)
 			term := r.Term + 1
 			receive := func(what raftpb.MessageType, context string) {
 				n.stepRaft(r, candidate, &raftpb.Message{
