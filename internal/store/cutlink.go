@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -21,6 +22,9 @@ import (
 //
 // A link may also fail in one direction. A peer that is heard but does not hear counts as lost
 // here, and its leaders do not stay awake for it.
+//
+// The range may change during the cut, so that the partners which a replica knows have left it.
+// They cannot say who leads, but they cast no votes either, so the replica quiesces all the same.
 
 const (
 	// askAboutLossTicks is how long a node has been lost before others are asked about it. If it is
@@ -67,29 +71,60 @@ func (n *node) isLeftBehind(r *replica, p *metapb.Peer) bool {
 	return n.alive(p) && !n.reaches(p) && slices.Contains(r.behind, p.Id)
 }
 
-// isLedBeyondReach says that r cannot reach its leader, and cannot replace it either.
-func (n *node) isLedBeyondReach(r *replica) bool {
-	leader := r.Peer(r.Leader)
+// lostLeader returns the node that r last knew to lead, and the link to it if that is cut.
+func (n *node) lostLeader(r *replica) (node uint64, cut *cutLink) {
+	node = r.Peer(r.Leader).GetStoreId()
 	if told := r.toldLeader; told.node != 0 && told.term >= r.Term && !r.leads() {
-		leader = &metapb.Peer{StoreId: told.node}
+		node = told.node
 	}
-	cut := n.cutLinks[leader.GetStoreId()]
-	return cut != nil && !n.reaches(leader) && !r.Majority(func(p *metapb.Peer) bool {
-		return cut.reachedBy[p.StoreId] == 0 && p.StoreId != leader.StoreId
-	})
+	if n.reaches(&metapb.Peer{StoreId: node}) {
+		return node, nil
+	}
+	return node, n.cutLinks[node]
 }
 
-// hasCampaignedInVain says that such a follower may quiesce. Whoever has woken it may know better,
-// so it first gets the longest time that Raft takes to begin an election.
+// backsLostLeader says that a voter is the leader that r cannot reach, or is in touch with it.
+func (n *node) backsLostLeader(r *replica, p *metapb.Peer) bool {
+	leader, cut := n.lostLeader(r)
+	return cut != nil && (p.StoreId == leader || cut.reachedBy[p.StoreId] != 0)
+}
+
+// isLedBeyondReach says that r cannot reach its leader, and cannot replace it either.
+func (n *node) isLedBeyondReach(r *replica) bool {
+	return !r.Majority(func(p *metapb.Peer) bool { return !n.backsLostLeader(r, p) })
+}
+
+// hasNobodyToTurnTo says that r has no leader to call, and that it cannot be elected, because it is
+// a learner or because voters have left the range.
+func (n *node) hasNobodyToTurnTo(r *replica) bool {
+	// A departure counts only if it was told while r was awake. The same answer may name a
+	// committed entry, with which r needs fewer votes (learnCommit).
+	hasLeft := func(p *metapb.Peer) bool {
+		return r.hasDeparted(p) && r.departedAt[p.Id] > r.group.busyUntil
+	}
+	mayAnswer := func(p *metapb.Peer) bool { return n.reaches(p) && !hasLeft(p) }
+	mayVote := func(p *metapb.Peer) bool { return mayAnswer(p) && !n.backsLostLeader(r, p) }
+	leader := r.Peer(r.Leader)
+	if n.now-r.ledAt <= 2*electionTicks || (leader != nil && mayAnswer(leader)) {
+		return false
+	}
+	return !rangedesc.Votes(r.self) ||
+		(slices.ContainsFunc(r.Region.Peers, hasLeft) && !r.Majority(mayVote))
+}
+
+// hasCampaignedInVain says that a follower of either kind may quiesce. Whoever has woken it may
+// know better, so it first gets the longest time that Raft takes to begin an election.
 func (n *node) hasCampaignedInVain(r *replica) bool {
 	g := r.group
-	return len(g.deferred) == 0 && n.now >= g.busyUntil+2*electionTicks && n.isLedBeyondReach(r)
+	return len(g.deferred) == 0 && n.now >= g.busyUntil+2*electionTicks &&
+		(n.isLedBeyondReach(r) || n.hasNobodyToTurnTo(r))
 }
 
 // toldLeader is another replica's word on who leads, for one that has missed the election.
 type toldLeader struct{ node, term uint64 }
 
-// tellWhoLeads answers a replica that asks for pre-votes, if r has a leader that it trusts.
+// tellWhoLeads answers a replica that asks for pre-votes, or takes r for its leader, if r has a
+// leader that it trusts.
 func (n *node) tellWhoLeads(r *replica, candidate *metapb.Peer) {
 	leader := r.Peer(r.Leader)
 	if leader != nil && leader != r.self && leader.Id != candidate.Id && n.mayLead(leader) {

@@ -45,6 +45,12 @@ func newClusterAtRestBesideCut(t *testing.T) *cluster {
 	c.awaitQuiescence()
 	c.cutLink(0, 1)
 	c.write(testKey(0), "", "a")
+	c.awaitLastingRest()
+	return c
+}
+
+func (c *cluster) awaitLastingRest() {
+	c.t.Helper()
 	awakeAt := time.Now()
 	c.await("all replicas stay quiesced", func() bool {
 		for _, h := range c.hosts {
@@ -54,7 +60,16 @@ func newClusterAtRestBesideCut(t *testing.T) *cluster {
 		}
 		return time.Since(awakeAt) > 5*time.Second
 	})
-	return c
+}
+
+// mendLinks returns once the replicas that were cut off have caught up.
+func (c *cluster) mendLinks() {
+	c.t.Helper()
+	for _, h := range c.hosts {
+		h.deafTo.Store(0)
+	}
+	c.awaitQuiescence()
+	c.await("it has caught up", c.replicasMatchRoutes)
 }
 
 func TestAFollowerThatRestsBesideACutLinkReplacesADeadLeader(t *testing.T) {
@@ -73,10 +88,49 @@ func TestAFollowerThatRestsBesideACutLinkCatchesUpAfterIt(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newClusterAtRestBesideCut(t)
-	for _, h := range c.hosts {
-		h.deafTo.Store(0)
+	newClusterAtRestBesideCut(t).mendLinks()
+}
+
+// Node 2 is cut off from node 1, and misses that its only other partner, node 3, is replaced.
+func TestAFollowerWhosePartnerLeftDuringACutRests(t *testing.T) {
+	for name, lastLeader := range map[string]uint64{"follower": 1, "leader": 3} {
+		t.Run(name, func(t *testing.T) {
+			if seeded.Replayed(t) {
+				return
+			}
+			c := newCluster(t, 4, 1)
+			key := testKey(0)
+			c.lead(key, lastLeader)
+			c.awaitQuiescence()
+			c.cutLink(0, 1)
+			c.lead(key, 1)
+			c.grow(key, c.hosts[3].id())
+			c.shrink(key, 3)
+			c.awaitLastingRest()
+			c.mendLinks()
+		})
 	}
+}
+
+// A learner asks for no votes, so no refusal tells it that the lead has moved beyond its reach.
+func TestALearnerThatMissedAnElectionRestsBesideACutLink(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	learner := c.hosts[3].id()
+	c.lead(key, 3)
+	c.insist(key, func(route) command { return c.addLearner(learner) }, func(r route) bool {
+		return r.PeerOn(learner) != nil
+	})
+	c.await("the learner has its copy", c.replicasMatchRoutes)
 	c.awaitQuiescence()
-	c.await("it has caught up", c.replicasMatchRoutes)
+	c.cutLink(0, 3)
+	c.lead(key, 1)
+	c.awaitLastingRest()
+	c.shrink(key, 3)
+	c.shrink(key, 2)
+	c.awaitLastingRest()
+	c.mendLinks()
 }

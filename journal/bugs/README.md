@@ -198,6 +198,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [cut-link-keeps-merge-frozen](cut-link-keeps-merge-frozen.md): one cut link during a merge stops the source range until the link is back.
 - [cut-link-wakes-all-ranges](cut-link-wakes-all-ranges.md): one cut link between storage nodes keeps thousands of idle ranges awake.
+- [stale-replica-stays-awake](stale-replica-stays-awake.md): a replica that has missed a change of its range stays awake beside a cut link.
 - [deaf-leader](deaf-leader.md): a node whose port was blocked stopped the idle ranges that it led.
 - [earlier-pause-hides-lost-zone](earlier-pause-hides-lost-zone.md): after storage nodes had paused, a zone's loss stopped transfers for about as long again.
 - [early-commit](early-commit.md): a crash in a large turn gave a range two leaders.
