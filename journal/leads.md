@@ -205,8 +205,6 @@ same nodes served. That is fixed: [outage-election](bugs/outage-election.md).
 
 None of these has a test, and none was seen to lose data or give a wrong answer.
 
-- With the planner paused, the leading member was killed amid a `range move --from A --to B`. The range then lost another replica than A's.
-  Its data was whole. A new leader does not know a move by hand, and probably chose for itself.
 - Under TLS on starved cores, a `Router`'s lookup through a relay took about 2 s. It probably tries each member first.
 - In one torture run with clock faults (seed 2719194187), status calls to the members timed out for a minute before any fault. Its three cores
   were shared with three other clusters. On idle cores the same seed passed. Starvation is likely, and was not shown.
@@ -216,8 +214,7 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
 - Amid splits and transfers, but with no fault, 32 of 4,330 raw `BatchPut` calls ended with an unknown outcome. So did a `BatchDelete` of 30,000 keys,
   five times running, after a restart.
 - A storage node that met an I/O error as it opened a log panicked inside a compaction of Pebble. That resembles [failed-open-panic](bugs/failed-open-panic.md).
-- Seen once each, and not explained: `range move` said that a range was no longer being moved, though the move completed, and a raw client
-  kept calling a dead node for 25 s.
+- Seen once, and not explained: a raw client kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
 - By reading, `WrapPD` does not always end before its client does, so a double race could give a timestamp of 0. 1,800 closes under load showed none.
@@ -271,7 +268,6 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 ## Leads at release 0.2.0
 
-- `range move` can replace the wrong replica, because `voterToRemoveBeside` ranks an absent voter before the named one. A requested move should wait instead. It has no marked test.
 - On an overloaded machine, `TestLargeRouteQueriesDoNotFillAMember` once saw 2,036 MB, and `TestDeletingASpanGivesTheDiskSpaceBack` once ran out of time. Neither was traced.
 - By reading, a `BatchGet` of large values can have 256 replies under way, since only requests are counted.
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -49,37 +50,49 @@ func (f moveFlags) request(
 	}
 	var after []admin.Range
 	span := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}
-	lastUnderWay := time.Now()
+	// idleSince is when an unbroken run of answers began that show no move, or zero.
+	var idleSince time.Time
 	err = f.watch(ctx, func() (string, error) {
+		wasIdleSince := idleSince
+		idleSince = time.Time{}
 		var now admin.ExplainedRange
 		err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now)
+		isMissing := httpjson.StatusOf(err) == http.StatusNotFound
+		if err != nil && !isMissing {
+			return "", err
+		}
 		// A recovery can bring back a route from before the replica came to the node that it is to
 		// leave.
-		isDone := err == nil && !now.Epoch.Before(before.Epoch) && done(before, now.Range)
-		switch {
-		case httpjson.StatusOf(err) == http.StatusNotFound, isDone:
-			wasMissing := err != nil
+		if isMissing || (!now.Epoch.Before(before.Epoch) && done(before, now.Range)) {
 			after = nil
 			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil {
 				return "", err
 			}
 			// After a restore, a range is missing only until it reports. After a recovery, a route
 			// from before it was split off may have its keys meanwhile.
-			isUnmerged := wasMissing && slices.ContainsFunc(after, func(r admin.Range) bool {
+			isUnmerged := isMissing && slices.ContainsFunc(after, func(r admin.Range) bool {
 				return r.ID == m.Range || r.Epoch.Version < before.Epoch.Version
 			})
-			// The two halves of a split report separately, so wait until the keys are covered.
-			if covers(after, before) && !isUnmerged {
+			switch {
+			case !covers(after, before) || isUnmerged:
+				// The two halves of a split report separately.
+				return "waiting for the new ranges to report", nil
+			case isMissing && m.Kind != planner.Merge:
+				return "", fmt.Errorf("range %d was merged into its neighbour meanwhile: "+
+					"see `meridian range list`, and ask again", m.Range)
+			case len(m.Key) == 0 || beginsAt(after, m.Key):
 				return "", nil
 			}
-			return "waiting for the new ranges to report", nil
-		case err != nil:
-			return "", err
-		case slices.ContainsFunc(now.Reasons, isUnderWay):
-			lastUnderWay = time.Now()
-		case time.Since(lastUnderWay) > reportLag:
-			return "", fmt.Errorf("range %d is no longer being moved, "+
-				"as after a failover or a cancel: see `meridian moves`, and ask again", m.Range)
+		}
+		// Whatever a new leader calls its last steps, a move is not over while the range has both
+		// the new replica and the old.
+		hasBoth := m.Kind == planner.AddLearner && len(now.Replicas) > len(before.Replicas)
+		if !hasBoth && !slices.ContainsFunc(now.Reasons, isUnderWay) {
+			idleSince = cmp.Or(wasIdleSince, time.Now())
+			if time.Since(idleSince) > reportLag {
+				return "", fmt.Errorf("range %d is no longer being moved, "+
+					"as after a failover or a cancel: see `meridian moves`, and ask again", m.Range)
+			}
 		}
 		if len(now.Moves) > 0 {
 			return fmt.Sprintf("range %d: %s, for %v",
@@ -100,6 +113,14 @@ func covers(ranges []admin.Range, r admin.Range) bool {
 	}
 	end := ranges[len(ranges)-1].End
 	return len(end) == 0 || (len(r.End) > 0 && bytes.Compare(end, r.End) >= 0)
+}
+
+// beginsAt says whether a key is the first of one of some ranges. A range may also be split for its
+// size or its load, at another key than the one that was asked for.
+func beginsAt(ranges []admin.Range, key keytext.Key) bool {
+	return slices.ContainsFunc(ranges, func(r admin.Range) bool {
+		return bytes.Equal(r.Start, keytext.BoundAt(key))
+	})
 }
 
 // isUnderWay says whether a reason shows that a requested move may still be going on. After a
@@ -157,7 +178,8 @@ func (c rangeMoveCmd) Run(ctx context.Context) error {
 		admin.MoveRequest{Kind: planner.AddLearner, From: c.From, To: c.To},
 		func(_, now admin.Range) bool {
 			_, stays := now.On(c.From)
-			return !stays
+			to, hasCome := now.On(c.To)
+			return !stays && (c.To == 0 || (hasCome && !to.Learner))
 		})
 }
 

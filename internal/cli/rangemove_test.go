@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/port"
@@ -126,5 +128,74 @@ func TestALeaderIsNotTakenForTransferredByAnOlderRoute(t *testing.T) {
 	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
 	if err := command.Run(t.Context()); err != nil || looks.Load() != 3 {
 		t.Errorf("after %d looks, the transfer ends with %v", looks.Load(), err)
+	}
+}
+
+// leaderOfRange7 accepts any move of that range, which has a replica on node 10, and then leaves
+// each look at it to show.
+func leaderOfRange7(t *testing.T, show func(w http.ResponseWriter)) operatorFlags {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/api/ranges/7":
+			show(w)
+		case "/api/ranges":
+			fmt.Fprint(w, `[{"id":7}]`)
+		default:
+			fmt.Fprint(w, `{"id":7,"replicas":[{"node":10}]}`)
+		}
+	}))
+	t.Cleanup(leader.Close)
+	addrs := []string{leader.Listener.Addr().String()}
+	var flags operatorFlags
+	flags.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	return flags
+}
+
+// The first answer is late, as across a failover, and no answer shows a requested move.
+func TestAMoveThatEndsAfterAFailoverIsNotCalledAbandoned(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		replicas string
+		lateLook int32
+	}{
+		"a late answer":  {`{"node":10}`, 1},
+		"an extra voter": {`{"node":10},{"node":4}`, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var looks atomic.Int32
+			command := rangeMoveCmd{From: 10, To: 4}
+			command.ID = 7
+			command.operatorFlags = leaderOfRange7(t, func(w http.ResponseWriter) {
+				replicas := c.replicas
+				switch look := looks.Add(1); {
+				case look == c.lateLook:
+					time.Sleep(reportLag)
+				case look > c.lateLook:
+					replicas = `{"node":4}`
+				}
+				fmt.Fprintf(w, `{"id":7,"replicas":[%s]}`, replicas)
+			})
+			if err := command.Run(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnotherChangeOfTheRangeDoesNotPassForTheOneAskedFor(t *testing.T) {
+	t.Parallel()
+	flags := moveFlags{operatorFlags: leaderOfRange7(t, func(w http.ResponseWriter) {
+		fmt.Fprint(w, `{"id":7,"epoch":{"version":1},"replicas":[{"node":5}]}`)
+	})}
+	split := rangeSplitCmd{ID: 7, Key: new(keytext.Key("m")), moveFlags: flags}
+	move := rangeMoveCmd{rangeChoice: rangeChoice{ID: 7}, From: 10, To: 4, moveFlags: flags}
+	ends := make(chan error, 2)
+	go func() { ends <- split.Run(t.Context()) }()
+	go func() { ends <- move.Run(t.Context()) }()
+	for range cap(ends) {
+		if err := <-ends; err == nil || !strings.Contains(err.Error(), "ask again") {
+			t.Errorf("a command ends with %v", err)
+		}
 	}
 }

@@ -66,7 +66,12 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 			"cannot use the record %s (%v): run the version of meridian that wrote it",
 			policyKey, err)
 	}
+	var named []planner.NamedLeaver
+	if err := decodeRecord(records, leaversKey, &named); err != nil {
+		return err
+	}
 	l.planner = planner.New(m, policy, rand.Uint64())
+	l.planner.RecallNamedLeavers(named)
 	l.planner.UseLinks(l.hears)
 	l.planner.UseCuts(l.cannotHear)
 	l.findNeeds(m)

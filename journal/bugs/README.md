@@ -327,6 +327,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
 - [extra-voter-in-pause](extra-voter-in-pause.md): in a pause, an interrupted move leaves its range with an extra voter.
+- [failover-forgets-named-leaver](failover-forgets-named-leaver.md): `range move` removes another replica if the leading member dies.
 - [five-replicas-stop-at-two-nodes](five-replicas-stop-at-two-nodes.md): a range with five replicas stopped when two nodes died.
 - [hard-spread-ignored](hard-spread-ignored.md): after a cancelled merge, two ranges ignore `--spread`, and `status` says HEALTHY.
 - [healthy-before-leaders-move](healthy-before-leaders-move.md): `status` says HEALTHY while a range is led from a zone that its rule bars.
@@ -342,6 +343,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [misread-labels](misread-labels.md): labels and lists are silently misread.
 - [move-beside-dead](move-beside-dead.md): a move left a range without a majority while one node was down.
 - [move-drops-node-in-maintenance](move-drops-node-in-maintenance.md): a move in flight deletes the replica of a node that is in maintenance.
+- [move-misreported](move-misreported.md): `range move` and `range split` misjudge how their move ended.
 - [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
 - [only-replica-gets-no-route](only-replica-gets-no-route.md): a range that has shrunk unseen to one replica keeps its old route.
 - [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
@@ -349,6 +351,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
+- [rule-changed-beside-absence](rule-changed-beside-absence.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.
 - [slow-copies](slow-copies.md): repair never finishes over slow links.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.

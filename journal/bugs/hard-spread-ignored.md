@@ -1,6 +1,6 @@
 # hard-spread-ignored: after a cancelled merge, two ranges ignore `--spread`, and `status` says HEALTHY
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,6 @@
 
 **Cause.** Read, and borne out by the control. `noteMove` (`internal/placement/planner/pin.go`) makes the two ranges partners for 35 minutes, and later moves renew the pin. `Cancel` and `abandon` do not undo that. `placementNeed` (`need.go`) returns no need for any range that has a `mergePartner`. That hides `--zones` counts too.
 
-**A fix, not yet tried.** A partnership ends with its merge. It must never hide a breach of a hard spread or of zone counts. Removing the exemption altogether would let spreading undo a merge's moves.
+**Fix.** A partnership ends as soon as its proposer no longer works towards the merge, and both ranges are then reviewed. While it lasts, it excuses neither a hard spread nor a zone's count. A merge waits if its next copy would break the spread, or go to a node that the rule or a drain excludes.
 
-**Test.** `TestHardSpreadIgnored`, which is marked as expected to fail.
+**Test.** `TestACancelledMergeKeepsNoRangeFromBeingSpread`.

@@ -1,6 +1,6 @@
 # healthy-before-leaders-move: `status` says HEALTHY while a range is led from a zone that its rule bars
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,6 @@
 
 **Cause.** Read, and `explain` shows the cause. `placementNeed` gives such a copy the cause `LeaderPreferred`. `counts.add` (`internal/placement/planner/explain.go`) counts that as neither misplaced nor misled.
 
-**A fix, not yet tried.** Count `LeaderPreferred`, for copies and for transfers. Rules with `--leader` use the same cause.
+**Fix.** The assessment counts a range as misled if it waits for a copy or a transfer to a preferred node, or if all its replicas are in barred zones.
 
-**Test.** `TestHealthyBeforeLeadersMove`, which is marked as expected to fail.
+**Test.** `TestACopyForTheLeadersZoneIsShown`.

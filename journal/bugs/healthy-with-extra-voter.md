@@ -1,6 +1,6 @@
 # healthy-with-extra-voter: `status` says HEALTHY while a range has a voter too many
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,6 @@
 
 **Cause.** Read, and borne out by the control. `counts.add` (`internal/placement/planner/explain.go`) calls a range misplaced only by the cause of its present task. A move that is requested, adopted or for balance hides every other need until it ends. The census never compares a range with its rule.
 
-**A fix, not yet tried.** Judge each range against its rule, whatever it is busy with. Warning of every move would make `--strict` fail during balancing. By reading, a raised rule is hidden in the same way. See also healthy-before-leaders-move.
+**Fix.** The counts come only from the assessment in `assess.go`, and `explain range` shows all of it. An earlier fix had excused one extra voter during any copy. It is now excused only once the copy is itself a voter.
 
-**Test.** `TestHealthyWithExtraVoter`, which is marked as expected to fail.
+**Test.** `TestASurplusIsShownAndExplainedAmidARequestedMove`.

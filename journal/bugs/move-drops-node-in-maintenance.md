@@ -1,6 +1,6 @@
 # move-drops-node-in-maintenance: a move in flight deletes the replica of a node that is in maintenance
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -8,8 +8,8 @@
 
 **How it showed.** A replica is being moved from s3 to s4. Maintenance of s2 is granted, and s2 is stopped. About 10 s later s2's replica has been dropped, and s3 keeps its own. 2 of 2 runs; control passed.
 
-**Cause.** Read, not proved. `voterToRemoveBeside` in `internal/placement/planner/target.go` ranks any voter that is away before the one that the move was meant to replace. It exempts silent zones, but not maintenance. `awaitsZone` even excludes nodes in maintenance.
+**Cause.** `voterToRemoveBeside` in `internal/placement/planner/target.go` ranks any voter that is away before the one that the move was meant to replace. It exempts silent zones, but not maintenance. `awaitsZone` even excludes nodes in maintenance.
 
-**A fix, not yet tried.** A move must not drop a replica that is in maintenance. It should drop the meant one if a healthy majority remains, or else wait. Do not skip the majority check. Drains and balancing use the same function. See also move-replaces-wrong-replica.
+**Fix.** No copy takes the place of a voter in maintenance, unless it was begun for that very voter. The same holds for an adopted copy whose purpose is unknown.
 
-**Test.** `TestMoveDropsNodeInMaintenance`, which is marked as expected to fail.
+**Test.** `TestAMoveDropsItsOwnLeaverBesideAnAbsentReplica` and `TestAnAdoptedCopyDoesNotReplaceANodeInMaintenance`.

@@ -53,7 +53,7 @@ func queueMove(
 	ctx context.Context, leader *placement.Leader, m admin.MoveRequest,
 ) (before admin.Range, err error) {
 	err = leader.Inspect(ctx,
-		func(v *rangemap.Map, p *planner.Planner, _ time.Duration) error {
+		func(v *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
 			found, exists := v.Range(m.Range)
 			before = admin.RangeOf(&found)
 			m.Key = keytext.BoundAt(m.Key)
@@ -68,16 +68,19 @@ func queueMove(
 						"after its start",
 					m.Range, keytext.Span(before.Start, before.End), m.Key)
 			}
-			return p.Request(planner.Move{
-				Range: m.Range,
-				Kind:  m.Kind,
-				From:  m.From,
-				To:    m.To,
-				Key:   m.Key,
-				Into:  m.Into,
-			})
+			return nil
 		})
-	return before, err
+	if err != nil {
+		return before, err
+	}
+	return before, leader.RequestMove(ctx, planner.Move{
+		Range: m.Range,
+		Kind:  m.Kind,
+		From:  m.From,
+		To:    m.To,
+		Key:   m.Key,
+		Into:  m.Into,
+	})
 }
 
 func cancelMove(r *http.Request, leader *placement.Leader) (any, error) {

@@ -228,7 +228,7 @@ func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 		return 0
 	}
 	// A move that was adopted without a handoff does not say whose replica it replaces.
-	leaver, _ := r.On(p.voterToRemoveBeside(r, m.From, m.To))
+	leaver, _ := r.On(p.leaverOf(r, m))
 	needsTheLearner := p.away(leaver) && !isMajority(c.healthy, c.voters)
 	isOurs := p.node(r.Leader).Stats.DetectsDownReplicas || p.isOfUnknownKind(r.Leader)
 	maySwap := isOurs && (leaver.Node == m.From || m.From == 0)
@@ -252,8 +252,8 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 	next, inRange := r.On(m.nextLeader)
 	nextCanLead := inRange && m.nextLeader != r.Leader && p.healthy(next)
 	alreadyRemoved := m.From != 0 && !hasReplicaOn(r, m.From)
-	// An adopted move has swapped a voter out, so this surplus may be that of a lowered rule.
-	isHeld := m.From == 0 && m.Reason.Cause == Adopted && p.policy.Paused
+	// A copy that replaces no known voter may find a surplus that is due to a lowered rule.
+	isHeld := m.From == 0 && p.policy.Paused
 	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved || isHeld {
 		// Nothing is left to remove. But if the new replica was meant to lead, it could not take
 		// over while it was a learner, so the lead went to another voter. Pass it on now.
@@ -265,7 +265,7 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		step.Node = m.nextLeader
 		return step, !transferIsDue
 	}
-	m.From = p.voterToRemoveBeside(r, m.From, m.To)
+	m.From = p.leaverOf(r, m)
 	if m.From != r.Leader {
 		step.Kind = Remove
 		step.Node = m.From

@@ -1,8 +1,7 @@
 package planner
 
 // An operator sets a rule, and repeats `meridian status` until it says HEALTHY. So Progress must
-// show every range that breaks its rule, even while the range's task is about something else, and
-// must say so while some ranges have yet to be compared with their rules.
+// say so while some ranges have yet to be compared with their rules.
 
 import (
 	"encoding/binary"
@@ -17,43 +16,6 @@ import (
 
 // reviewUnderWay stands in a Handoff for the digest of the rules, while their review goes on.
 const reviewUnderWay = 1
-
-// breaches are the ways in which a range breaks its rule.
-type breaches struct{ lacksVoters, isMisplaced, isMisled bool }
-
-// breachesOf needs the task's voters to be up to date.
-func (p *Planner) breachesOf(r *rangemap.Range, t *task) (b breaches) {
-	if !p.commandable(r) || t.voters.live < t.voters.voters {
-		return b // The range counts as unreported or as degraded.
-	}
-	rule, ruleEnd := p.rules.span(r.Start)
-	switch surplus := t.voters.voters - rule.Replicas; {
-	case surplus < 0:
-		b.lacksVoters = true
-	case straddles(r, ruleEnd):
-		b.isMisplaced = true
-	case surplus > 0:
-		// While a move swaps two voters, the range reports both. That breaks no rule. But the
-		// purpose of an adopted move is not known, and may be to meet one.
-		isSwapping := t.move != nil && t.move.Kind == AddLearner && t.need.Reason.Cause != Adopted
-		b.isMisplaced = surplus > 1 || !isSwapping
-	default:
-		b.isMisplaced = p.placementNeed(r, rule).showsMisplaced()
-	}
-	b.isMisled = p.leaderNeed(r, rule).showsMisled()
-	return b
-}
-
-func (n need) showsMisplaced() bool {
-	cause := n.Reason.Cause
-	return cause == WrongLabels || cause == Crowded || cause == Draining ||
-		cause == TooManyReplicas || cause == RuleBoundary || cause == WrongZone
-}
-
-func (n need) showsMisled() bool {
-	cause := n.Reason.Cause
-	return cause == LeaderBarred || cause == LeaderZone || n.hold.Cause == LeaderUnready
-}
 
 // isReviewingRules says whether some range has not been reviewed since a change that may have made
 // it break its rule.

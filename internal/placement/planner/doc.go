@@ -79,8 +79,8 @@
 //
 // If it is about one node at a time, such as "never on a node labelled disk=hdd", add the test to
 // rule.allows, which the rest of the planner asks. placementNeed then moves the replicas that break
-// the rule, refusal keeps new replicas off such nodes, voterToRemove drops those replicas first,
-// and [Planner.CheckPolicy] refuses a rule that too few nodes can meet.
+// the rule, refusal keeps new replicas off such nodes, leastNeededVoter drops those replicas
+// first, and [Planner.CheckPolicy] refuses a rule that too few nodes can meet.
 //
 // If it is about which node should lead, add the test to rule.leaderRank in the same way.
 //
@@ -91,18 +91,18 @@
 // its rule. One that a repair may break is best made part of the penalty, as Rule.Zones is
 // (zonecounts.go). A hard one needs a test in each of these places:
 //
-//  1. placementNeed (need.go) notices a range that breaks the rule, and returns an AddLearner need
-//     that names the replica to move.
+//  1. misplacements (assess.go) notices a range that breaks the rule. Status, explanations and
+//     the choice of the next move all follow from that.
 //  2. refusal (target.go) turns down a node that would break the rule, given the replicas that
 //     stay. Repair, drains, balance, heat and operators' requests all ask it. Planner.vacancy, in
 //     the same file, says for each Cause whether a move may make the spread worse.
-//  3. voterToRemove (target.go) prefers the replica that breaks the rule, when a range has one too
-//     many.
+//  3. leaverOf (leaver.go) prefers the replica that breaks the rule, when a range has one too
+//     many, and picks none whose removal would leave the rule broken.
 //  4. checkRoom (check.go) refuses a rule, or a drain, that the nodes could never satisfy.
 //  5. idealPlacement (spread.go) picks only nodes that the rule lets be together. It sets how well
 //     a range could be spread, and placementNeed calls every range that does worse Crowded.
 //  6. In reason.go, give the need a [Cause], a sentence in wording, and a place in priorityOrder.
-//     Count it as misplaced in counts.add (explain.go).
+//     Count it as misplaced in Cause.misplaces (assess.go).
 //
 // The first two must agree. If refusal accepts a node that placementNeed then objects to, the range
 // moves for ever. One kind of move does not ask refusal: before a merge, a range moves onto its

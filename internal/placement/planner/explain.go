@@ -62,18 +62,17 @@ func (c *counts) add(t *task, times int) {
 			*counter += times
 		}
 	}
-	cause := t.need.Reason.Cause
 	hold := t.need.hold.Cause
 	degraded := t.voters.spare() >= 0 &&
-		(t.voters.live < t.voters.voters || cause == TooFewReplicas || t.breaches.lacksVoters)
+		(t.voters.live < t.voters.voters || t.breaches.lacksVoters)
 	copying := t.needsCopy()
 	count(&c.NoMajority, t.voters.spare() < 0)
 	count(&c.Degraded, degraded)
 	count(&c.Exposed, degraded && t.voters.spare() == 0)
 	count(&c.Waiting, hold.waits() || hold == InMaintenance || hold == ZoneSilent)
 	count(&c.Blocked, hold == NoTarget)
-	count(&c.Misplaced, t.need.showsMisplaced() || t.breaches.isMisplaced)
-	count(&c.Misled, t.need.showsMisled() || t.breaches.isMisled)
+	count(&c.Misplaced, t.breaches.isMisplaced)
+	count(&c.Misled, t.breaches.isMisled)
 	count(&c.Moves, t.move != nil)
 	count(&c.Stalled, t.stalled && (t.need.Kind != "" || hold == Stuck))
 	count(&c.pendingCopies, (copying && t.move == nil && hold == "") || hold.waits())
@@ -133,7 +132,8 @@ func (p *Planner) History() []Move { return p.history.newestFirst() }
 
 // An Explanation says why something is as it is.
 type Explanation struct {
-	// Reasons has what should happen, if anything, and then why it has not yet.
+	// Reasons has what should happen, if anything, then why it has not yet, and then whatever else
+	// is wrong.
 	Reasons []Reason `json:"reasons"`
 	// Rule is the one that a range is under.
 	Rule  string `json:"rule,omitempty"`
@@ -226,6 +226,12 @@ func (p *Planner) ExplainRange(id rangemap.RangeID) (Explanation, error) {
 			e.add(Reason{Cause: HotKey})
 		}
 		e.add(Reason{Cause: Settled})
+	}
+	if t != nil {
+		if t.request != nil {
+			e.add(t.request.Reason)
+		}
+		e.add(p.assess(&r, t.move)...)
 	}
 	return e, nil
 }

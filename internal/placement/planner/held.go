@@ -34,6 +34,7 @@ type packedTask struct {
 	holdNode                              rangemap.NodeID
 	// holdCause is an index of heldTasks.causes.
 	holdCause, voters, live, healthy uint8
+	breaches                         breaches
 }
 
 const packedPerPage = 4096
@@ -80,7 +81,7 @@ func (h *heldTasks) add(t *task) {
 	h.packedAt[t.id] = at
 	*h.record(at) = packedTask{
 		reportedAt: t.reportedAt, queuedAt: t.queuedAt, wakeAt: t.wakeAt,
-		number: t.number, bytes: t.bytes,
+		number: t.number, bytes: t.bytes, breaches: t.breaches,
 		holdFor: hold.For, holdNode: hold.Node,
 		holdCause: uint8(slices.Index(h.causes, hold.Cause)),
 		voters:    uint8(t.voters.voters),
@@ -112,7 +113,7 @@ func (h *heldTasks) get(id rangemap.RangeID) *task {
 		id: id, isHeld: true, listedAs: taskState{cause: h.causes[p.holdCause]},
 		need:       need{hold: Reason{h.causes[p.holdCause], p.holdNode, p.holdFor}},
 		reportedAt: p.reportedAt, queuedAt: p.queuedAt, wakeAt: p.wakeAt,
-		number: p.number, bytes: p.bytes,
+		number: p.number, bytes: p.bytes, breaches: p.breaches,
 		voters: voterCounts{voters: int(p.voters), live: int(p.live), healthy: int(p.healthy)},
 	}
 }

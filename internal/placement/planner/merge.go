@@ -103,9 +103,12 @@ func (p *Planner) neighbours(r *rangemap.Range) (neighbours []rangemap.Range) {
 // nextMergeNeed returns the next move towards merging r into the range with this ID. That is a copy
 // to one of the other range's nodes or, once all replicas are there, the merge itself.
 func (p *Planner) nextMergeNeed(r *rangemap.Range, id rangemap.RangeID, cause Cause) need {
+	waitFor := func(why Reason, retry time.Duration) need {
+		return need{Move: Move{Into: id}, hold: why, retry: retry}
+	}
 	into, ok := p.ranges.Range(id)
 	if !ok || !p.isStable(&into) || len(r.Replicas) != len(into.Replicas) {
-		return onHold(Reason{Cause: Busy}, 10*time.Second)
+		return waitFor(Reason{Cause: Busy}, 10*time.Second)
 	}
 	n := wants(Merge, Reason{Cause: cause}, 0, 0)
 	n.Into = id
@@ -120,10 +123,13 @@ func (p *Planner) nextMergeNeed(r *rangemap.Range, id rangemap.RangeID, cause Ca
 	to := p.node(into.Replicas[i].Node)
 	nearest := -1
 	if p.fullness(to) > roomyDisk {
-		return onHold(Reason{Cause: DiskFull, Node: to.ID}, recheckAfter)
+		return waitFor(Reason{Cause: DiskFull, Node: to.ID}, recheckAfter)
 	}
 	if p.oneStandInTooMany(r, to) {
-		return onHold(Reason{Cause: StandIn, Node: to.ID}, recheckAfter)
+		return waitFor(Reason{Cause: StandIn, Node: to.ID}, recheckAfter)
+	}
+	if why := p.rules.at(r.Start).evicts(to); why.Cause != "" {
+		return waitFor(why, recheckAfter)
 	}
 	n.Kind = AddLearner
 	n.To = to.ID
@@ -134,6 +140,9 @@ func (p *Planner) nextMergeNeed(r *rangemap.Range, id rangemap.RangeID, cause Ca
 			n.From = from.ID
 			nearest = crowding
 		}
+	}
+	if p.addsClash(r, n.To, n.From) {
+		return waitFor(Reason{Cause: BreaksSpread, Node: n.To}, recheckAfter)
 	}
 	return n
 }

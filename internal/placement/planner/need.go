@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -109,56 +110,59 @@ func straddles(r *rangemap.Range, ruleEnd []byte) bool {
 func (p *Planner) evictionNeed(r *rangemap.Range, rule *rule) need {
 	var buffer [rangemap.MaxReplicas]*node
 	for _, n := range p.liveVoters(r, 0, buffer[:0]) {
-		switch {
-		case !rule.allows(n):
-			return wants(AddLearner, Reason{Cause: WrongLabels, Node: n.ID}, n.ID, 0)
-		case n.State == rangemap.Draining:
-			return wants(AddLearner, Reason{Cause: Draining, Node: n.ID}, n.ID, 0)
+		if why := rule.evicts(n); why.Cause != "" {
+			return wants(AddLearner, why, n.ID, 0)
 		}
 	}
 	return need{}
 }
 
-// placementNeed is for a range that has all its replicas. It returns a move if they are not where
-// the rule wants them, if one is on a draining node, or if they could be spread better. doc.go says
-// how to add a new kind of rule.
+// placementNeed is for a range that has all its replicas. It returns a move that mends the first of
+// its misplacements, if it has any.
 func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
-	if eviction := p.evictionNeed(r, rule); eviction.exists() {
-		return eviction
-	}
-	var buffer [rangemap.MaxReplicas]*node
-	voters := p.liveVoters(r, 0, buffer[:0])
-	penalty := rule.penalty(voters)
-	switch {
-	case penalty <= rule.leastPenalty && rule.zoneExcess(penalty) > 0:
-		// Some zone has too few nodes for its count, so a search would find nothing.
-		blocked := wants(AddLearner, Reason{Cause: WrongZone}, 0, 0)
-		blocked.hold = Reason{Cause: NoTarget}
-		blocked.retry = zoneRecheckAfter
-		return blocked
-	case penalty <= rule.leastPenalty || p.mergePartner(r.ID) != 0:
+	wrong := p.misplacements(r, rule)
+	if len(wrong) == 0 {
 		return need{}
-	case rule.zoneExcess(penalty) > rule.zoneExcess(rule.leastPenalty):
-		return wants(AddLearner, Reason{Cause: WrongZone}, 0, 0)
-	case penalty > rule.leastPenalty+1:
-		return wants(AddLearner, Reason{Cause: Crowded}, 0, 0)
 	}
-	// A difference of exactly 1 means that no replica is on a node that should lead.
-	return wants(AddLearner, Reason{Cause: LeaderPreferred}, 0, 0)
+	why := wrong[0]
+	n := wants(AddLearner, why, 0, 0)
+	switch why.Cause {
+	case WrongLabels, Draining:
+		n.From = why.Node
+	case WrongZone:
+		if rule.penalty(p.voterNodes(r, 0, nil)) <= rule.leastPenalty {
+			// Some zone has too few nodes for its count, so a search would find nothing.
+			n.hold = Reason{Cause: NoTarget}
+			n.retry = zoneRecheckAfter
+		}
+	}
+	return n
 }
 
 // vacancies lists the nodes whose replica a copy could replace, the best choice first. A 0 means
 // that the copy replaces none. A range that is badly spread has several choices, since moving any
 // one of its replicas might help.
-func (p *Planner) vacancies(r *rangemap.Range, m *Move) (froms []rangemap.NodeID) {
-	if m.From != 0 || m.Reason.Cause == TooFewReplicas {
-		return []rangemap.NodeID{m.From}
-	}
-	froms = append(froms, p.voterToRemove(r, 0))
-	for _, replica := range r.Replicas {
-		if replica.Node != froms[0] {
-			froms = append(froms, replica.Node)
+func (p *Planner) vacancies(r *rangemap.Range, m *Move) []rangemap.NodeID {
+	rule := p.rules.at(r.Start)
+	first := m.From
+	var rest []rangemap.NodeID
+	switch cause := m.Reason.Cause; {
+	case cause == TooFewReplicas:
+		// The copy replaces none.
+	case m.From == 0:
+		first = p.leastNeededVoter(r, 0, 0)
+		for _, n := range p.voterNodes(r, 0, nil) {
+			if cause != SpreadBroken || rule.clashes(n, p.voterNodes(r, n.ID, nil)) {
+				rest = append(rest, n.ID)
+			}
 		}
+		if len(rest) > 0 && !slices.Contains(rest, first) {
+			return rest
+		}
+	case cause.urgent() && rule.level >= 0:
+		// The only free node may be in the domain of another lost replica.
+		rest = p.dueForRepair(r)
 	}
-	return froms
+	rest = slices.DeleteFunc(rest, func(id rangemap.NodeID) bool { return id == first })
+	return slices.Insert(rest, 0, first)
 }

@@ -47,6 +47,8 @@ type pinTable struct {
 	nextExpiryAt time.Duration
 	// recent lists the ranges that were pinned last, since a Handoff has no time to visit all pins.
 	recent []rangemap.RangeID
+	// parted lists the ranges that have lost their partners, and have yet to be reviewed.
+	parted []rangemap.RangeID
 }
 
 // of returns a copy of a range's pin, or the zero pin if it has none.
@@ -134,7 +136,31 @@ func (p *Planner) wouldUndoTransfer(v *vacancy, n *node) bool {
 // mergePartner returns the range that this one is being merged with, or 0 if no such range exists.
 func (p *Planner) mergePartner(id rangemap.RangeID) rangemap.RangeID {
 	partner, _ := p.ranges.Range(p.pins.of(id).partner)
+	if p.pins.of(partner.ID).partner != id {
+		return 0
+	}
 	return partner.ID
+}
+
+// partIfMergeIsOver ends a partnership once the range that proposed it no longer works towards the
+// merge, for whatever reason. A transfer of leadership is only an interruption.
+func (p *Planner) partIfMergeIsOver(t *task) {
+	pin := p.pins.byRange[t.id]
+	if pin == nil || !pin.proposed || t.need.Into == pin.partner || t.need.Kind == Transfer {
+		return
+	}
+	p.pins.parted = append(p.pins.parted, t.id, pin.partner)
+	pin.partner = 0
+	pin.proposed = false
+}
+
+func (t *pinTable) nextParted() (rangemap.RangeID, bool) {
+	if len(t.parted) == 0 {
+		return 0, false
+	}
+	id := t.parted[0]
+	t.parted = t.parted[1:]
+	return id, true
 }
 
 // mayBalance says whether disk balance or leader balance may move a range.

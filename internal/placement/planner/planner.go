@@ -94,6 +94,7 @@ type Planner struct {
 	pins     pinTable
 	small    smallRanges
 	hotSpans hotSpans
+	named    []NamedLeaver
 
 	leaderAdvice leaderAdvice
 	history      moveHistory
@@ -278,13 +279,15 @@ func (p *Planner) reviewChangedNodes() {
 }
 
 // reviewDue reviews the tasks whose timers have run out, and then the ranges that have been small
-// for long enough to be merged.
+// for long enough to be merged, or whose merge was given up.
 func (p *Planner) reviewDue() {
 	lastSlice := max(p.slicesUsed(), slicesForReviews) + 1
 	for left := maxReviews; left > 0 && p.hasTime(lastSlice); left-- {
 		if id, ok := p.tasks.firstDue(p.now); ok {
 			p.review(id, false)
 		} else if id, ok := p.small.nextDue(p.now); ok {
+			p.review(id, false)
+		} else if id, ok := p.pins.nextParted(); ok {
 			p.review(id, false)
 		} else if !p.tasks.continueWaking(p.now) {
 			return

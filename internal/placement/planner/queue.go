@@ -81,7 +81,8 @@ func (p *Planner) review(id rangemap.RangeID, reported bool) {
 func (p *Planner) enqueue(r *rangemap.Range, t *task) {
 	t.queuedAt = p.now
 	t.voters = p.countVoters(r)
-	t.breaches = p.breachesOf(r, t)
+	p.partIfMergeIsOver(t)
+	t.breaches = breachesOf(p.assess(r, t.move))
 	t.bytes = r.Bytes
 	t.priority = slices.Index(priorityOrder, t.need.Reason.Cause)
 	switch {

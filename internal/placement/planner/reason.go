@@ -23,6 +23,7 @@ const (
 	RuleBoundary    Cause = "rule-boundary"
 	WrongLabels     Cause = "wrong-labels"
 	WrongZone       Cause = "wrong-zone"
+	SpreadBroken    Cause = "spread-broken"
 	Crowded         Cause = "crowded"
 	LeaderPreferred Cause = "leader-preferred"
 	LeaderBarred    Cause = "leader-barred"
@@ -75,6 +76,7 @@ const (
 	BudgetSpent   Cause = "budget-spent"
 	Stuck         Cause = "stuck"
 	OverBudget    Cause = "over-budget"
+	BreaksSpread  Cause = "breaks-spread"
 	Cancelled     Cause = "cancelled"
 	Outrun        Cause = "outrun"
 	HotKey        Cause = "hot-key"
@@ -88,8 +90,8 @@ const (
 // disks, heat and balance rank below them all, and take what is left.
 var priorityOrder = []Cause{
 	Requested, LastCopies, ReplicaLost, TooFewReplicas, NoAnswer, Slow, Flapping, InMaintenance,
-	LeaderBarred, TooManyReplicas, RuleBoundary, WrongLabels, WrongZone, Crowded, LeaderPreferred,
-	Draining, TooLarge, Small, LeaderZone,
+	LeaderBarred, TooManyReplicas, RuleBoundary, WrongLabels, SpreadBroken, WrongZone, Crowded,
+	LeaderPreferred, Draining, TooLarge, Small, LeaderZone,
 }
 
 // urgent says whether the cause is a lack of replicas.
@@ -117,6 +119,8 @@ var wording = map[Cause]string{
 	WrongLabels:    "node {node} lacks the labels that the rule asks for",
 	Crowded:        "it puts replicas in fewer zones, racks or hosts than it could",
 	WrongZone:      "one zone has more of its replicas than its rule gives to that zone",
+	SpreadBroken:   "its replica on node {node} is closer to another than its rule's spread allows",
+	BreaksSpread:   "a replica on node {node} would break its rule's spread",
 	ZoneFull:       "the zone of node {node} has all the replicas that the rule gives it",
 	LeaderBarred:   "its rule keeps leaders out of the zone of node {node}",
 	LeaderZone:     "its rule prefers a leader in another zone",

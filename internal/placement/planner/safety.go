@@ -26,7 +26,7 @@ func (p *Planner) countVoters(r *rangemap.Range) (c voterCounts) {
 			continue
 		}
 		c.voters++
-		if !p.away(replica) || p.provedLive(r, replica) {
+		if !p.isMissed(r, replica) {
 			c.live++
 			if !replica.Pending {
 				c.healthy++
@@ -45,6 +45,11 @@ func (c voterCounts) spare() int { return c.live - (c.voters/2 + 1) }
 // the range's fresh report says that the replica is up.
 func (p *Planner) away(replica rangemap.Replica) bool {
 	return replica.Down() || p.node(replica.Node).gone()
+}
+
+// isMissed says that a replica is away, and that no recent report proves it to be live.
+func (p *Planner) isMissed(r *rangemap.Range, replica rangemap.Replica) bool {
+	return p.away(replica) && !p.provedLive(r, replica)
 }
 
 func (p *Planner) healthy(replica rangemap.Replica) bool {

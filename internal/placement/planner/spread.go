@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"unique"
 
@@ -108,11 +109,26 @@ func (n *node) sharesWithAny(level int, others []*node) bool {
 	return slices.ContainsFunc(others, func(other *node) bool { return n.shares(level, other) })
 }
 
+// clashes says whether the rule's Spread forbids a replica on n beside those on others.
+func (r *rule) clashes(n *node, others []*node) bool {
+	return r.level >= 0 && n.sharesWithAny(r.level, others)
+}
+
+// countClashes is how many of some replicas would have to move for the rule's Spread to hold.
+func (r *rule) countClashes(nodes []*node) (count int) {
+	for i, n := range nodes {
+		if r.clashes(n, nodes[:i]) {
+			count++
+		}
+	}
+	return count
+}
+
 // lacksDomain says that the rule's Spread leaves no place for the new replica. That is so for every
 // range when one zone of three is dead, and none of them then needs a search of all nodes.
 func (v *vacancy) lacksDomain() bool {
 	return v.rule.level >= 0 && !slices.ContainsFunc(v.rule.openDomains, func(n *node) bool {
-		return !n.sharesWithAny(v.rule.level, v.staying)
+		return !n.sharesWithAny(v.rule.level, v.others)
 	})
 }
 
@@ -127,10 +143,16 @@ func (p *Planner) eligibleNodes(r *rule, leaving []rangemap.NodeID) (eligible []
 }
 
 // idealPlacement picks nodes for a range as if all disks were empty. It is greedy: it starts with a
-// node that should lead, and then adds the least crowded node each time.
+// node that should lead, and then adds the least crowded node each time, within the rule's Spread
+// if it can.
 func (r *rule) idealPlacement(eligible []*node) (chosen []*node) {
 	if i := slices.IndexFunc(eligible, r.prefers); i >= 0 {
 		chosen = append(chosen, eligible[i])
+	}
+	isBetter := func(a, b *node) bool {
+		return cmp.Or(
+			trueFirst(!r.clashes(a, chosen), !r.clashes(b, chosen)),
+			cmp.Compare(r.crowding(a, chosen), r.crowding(b, chosen))) < 0
 	}
 	for len(chosen) < min(r.Replicas, len(eligible)) {
 		var best *node
@@ -138,7 +160,7 @@ func (r *rule) idealPlacement(eligible []*node) (chosen []*node) {
 			if slices.Contains(chosen, n) {
 				continue
 			}
-			if best == nil || r.crowding(n, chosen) < r.crowding(best, chosen) {
+			if best == nil || isBetter(n, best) {
 				best = n
 			}
 		}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -20,8 +19,10 @@ const (
 type vacancy struct {
 	*rangemap.Range
 	rule *rule
-	// staying are the live voters that the new one joins.
+	// staying are the voters that the new one joins. A repair counts only the live ones.
 	staying []*node
+	// others are all voters but from, even absent ones. The rule's Spread holds among them all.
+	others []*node
 	// from is the node whose replica is replaced. It is a placeholder if there is none.
 	from *node
 	// keepsCounts means that the new replica may not exceed the rule's count for another zone.
@@ -44,20 +45,17 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 		Range:   r,
 		rule:    p.rules.at(r.Start),
 		staying: p.liveVoters(r, from, nil),
+		others:  p.voterNodes(r, from, nil),
 		from:    p.node(from),
 		urgent:  cause.urgent(),
 	}
-	if cause == Flapping || (!v.urgent && p.awaitsOnlyZones(r)) {
-		// The replica that is away is expected back, so the new one keeps apart from it too.
-		for _, replica := range r.Replicas {
-			if !replica.Learner && replica.Node != from && p.away(replica) {
-				v.staying = append(v.staying, p.node(replica.Node))
-			}
-		}
+	if !v.urgent || cause == TooFewReplicas {
+		// A replica that is away is expected back, so the new one keeps apart from it too.
+		v.staying = v.others
 	}
 	v.optional = cause == DiskBalance || cause == Hot
 	switch {
-	case v.urgent || cause == Draining || cause == WrongLabels:
+	case v.urgent || cause == Draining || cause == WrongLabels || cause == SpreadBroken:
 		v.maxCrowding = math.MaxInt
 		// A range that can already outlast a failure does not grow into the wrong zone.
 		v.keepsCounts = !v.urgent || (cause == TooFewReplicas && p.countVoters(r).voters >= 3)
@@ -74,8 +72,17 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 // liveVoters appends to nodes those of a range's live voters, leaving out the node but.
 func (p *Planner) liveVoters(r *rangemap.Range, but rangemap.NodeID, nodes []*node) []*node {
 	for _, replica := range r.Replicas {
-		live := !p.away(replica) || p.provedLive(r, replica)
-		if !replica.Learner && replica.Node != but && live {
+		if !replica.Learner && replica.Node != but && !p.isMissed(r, replica) {
+			nodes = append(nodes, p.node(replica.Node))
+		}
+	}
+	return nodes
+}
+
+// voterNodes is liveVoters for all voters, live or not.
+func (p *Planner) voterNodes(r *rangemap.Range, but rangemap.NodeID, nodes []*node) []*node {
+	for _, replica := range r.Replicas {
+		if !replica.Learner && replica.Node != but {
 			nodes = append(nodes, p.node(replica.Node))
 		}
 	}
@@ -113,7 +120,7 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 	if v.optional && p.isApartFrom(v, n) {
 		return refuse(CutLink)
 	}
-	for _, other := range v.staying {
+	for _, other := range v.others {
 		if v.rule.level >= 0 && n.shares(v.rule.level, other) {
 			return Reason{Cause: SameDomain, Node: other.ID}
 		}
@@ -175,79 +182,4 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 		}
 	}
 	return target, bestScore < math.MaxInt
-}
-
-// voterToRemove picks the voter that a range can best do without. meant is the one that the move
-// set out to replace, or 0. A voter that is away is removed in preference to that one, unless meant
-// is flapping and all that are away are expected back (see flappingNeed), or they await their zone.
-func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangemap.NodeID {
-	return p.voterToRemoveBeside(r, meant, 0)
-}
-
-// voterToRemoveBeside is for a range that has just been copied to a node. That replica is not the
-// one to go merely because its node was heard before another in this term. If it is still
-// a learner, the spread is judged as it will be after its promotion.
-func (p *Planner) voterToRemoveBeside(
-	r *rangemap.Range, meant, copied rangemap.NodeID,
-) rangemap.NodeID {
-	replacesFlapping := p.node(meant).trouble == Flapping && p.allAwayMayReturn(r)
-	if hasReplicaOn(r, meant) && (replacesFlapping || p.awaitsOnlyZones(r)) {
-		return meant
-	}
-	rule := p.rules.at(r.Start)
-	unwanted := func(n *node) bool { return !n.wanted() || !rule.allows(n) }
-	missed := func(each rangemap.Replica) bool { return p.away(each) && !p.provedLive(r, each) }
-	shedStandIn := p.roomForStandIns(r) < 0
-	voters := slices.DeleteFunc(slices.Clone(r.Replicas), func(r rangemap.Replica) bool {
-		return r.Learner
-	})
-	keepsCopy := slices.ContainsFunc(voters, func(r rangemap.Replica) bool {
-		return !p.node(r.Node).Fresh
-	})
-	var joining []*node
-	if replica, _ := r.On(copied); replica.Learner {
-		joining = []*node{p.node(copied)}
-	}
-	if slices.ContainsFunc(voters, missed) && p.allAwayMayReturn(r) {
-		// A move within one zone may have been cut short by the loss of another.
-		surplus := p.inOverfullZones(rule, voters, joining)
-		mayGo := func(voter rangemap.Replica) bool { return meant == 0 || voter.Node == meant }
-		if slices.ContainsFunc(surplus, mayGo) {
-			voters = surplus
-		}
-	}
-	return slices.MinFunc(voters, func(a, b rangemap.Replica) int {
-		m := p.node(a.Node)
-		n := p.node(b.Node)
-		order := cmp.Or(trueFirst(missed(a), missed(b)), trueFirst(m.ID == meant, n.ID == meant))
-		if order != 0 {
-			return order
-		}
-		return cmp.Or(
-			trueFirst(shedStandIn && m.standIn, shedStandIn && n.standIn),
-			trueFirst(unwanted(m), unwanted(n)),
-			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, joining)),
-				rule.penalty(p.liveVoters(r, n.ID, joining))),
-			trueFirst(keepsCopy && n.ID == copied, keepsCopy && m.ID == copied),
-			trueFirst(m.Fresh, n.Fresh), // Disk use is known only for a node that has been heard.
-			cmp.Compare(p.diskUse(n), p.diskUse(m)),
-			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
-	}).Node
-}
-
-// inOverfullZones returns the voters whose zones have more than the rule's count, if it has any.
-func (p *Planner) inOverfullZones(
-	rule *rule, voters []rangemap.Replica, joining []*node,
-) []rangemap.Replica {
-	held := map[*zoneState]int{}
-	for _, n := range joining {
-		held[n.zone]++
-	}
-	for _, voter := range voters {
-		held[p.node(voter.Node).zone]++
-	}
-	return slices.DeleteFunc(slices.Clone(voters), func(voter rangemap.Replica) bool {
-		z := p.node(voter.Node).zone
-		return len(rule.Zones) == 0 || held[z] <= rule.Zones[z.name]
-	})
 }

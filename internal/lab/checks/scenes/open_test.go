@@ -36,26 +36,6 @@ func TestDrainStallsBesideZoneInMaintenance(t *testing.T) {
 	play(t, "drain-stalls-beside-zone-in-maintenance")
 }
 
-func TestHardSpreadIgnored(t *testing.T) {
-	knownbug.Expect(t, "hard-spread-ignored", "FAULT: ")
-	play(t, "hard-spread-ignored")
-}
-
-func TestHealthyBeforeLeadersMove(t *testing.T) {
-	knownbug.Expect(t, "healthy-before-leaders-move", "FAULT: ")
-	play(t, "healthy-before-leaders-move")
-}
-
-func TestHealthyWithBrokenSpread(t *testing.T) {
-	knownbug.Expect(t, "healthy-with-broken-spread", "FAULT: ")
-	play(t, "healthy-with-broken-spread")
-}
-
-func TestHealthyWithExtraVoter(t *testing.T) {
-	knownbug.Expect(t, "healthy-with-extra-voter", "FAULT: ")
-	play(t, "healthy-with-extra-voter")
-}
-
 func TestMaintenanceHangsAfterTwoReboots(t *testing.T) {
 	knownbug.Expect(t, "maintenance-hangs-after-two-reboots", "FAULT: ")
 	play(t, "maintenance-hangs-after-two-reboots")
@@ -64,16 +44,6 @@ func TestMaintenanceHangsAfterTwoReboots(t *testing.T) {
 func TestMaintenanceStartsRepairOfRebootedNode(t *testing.T) {
 	knownbug.Expect(t, "maintenance-starts-repair-of-rebooted-node", "FAULT: ")
 	play(t, "maintenance-starts-repair-of-rebooted-node")
-}
-
-func TestMoveDropsNodeInMaintenance(t *testing.T) {
-	knownbug.Expect(t, "move-drops-node-in-maintenance", "FAULT: ")
-	play(t, "move-drops-node-in-maintenance")
-}
-
-func TestMoveReplacesWrongReplica(t *testing.T) {
-	knownbug.Expect(t, "move-replaces-wrong-replica", "FAULT: ")
-	play(t, "move-replaces-wrong-replica")
 }
 
 func TestQuietGatewayStaysAbroad(t *testing.T) {

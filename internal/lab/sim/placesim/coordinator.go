@@ -61,6 +61,7 @@ func (w *World) beginTerm() {
 		c.ranges.Backdate(id, silence)
 	}
 	c.planner = planner.New(c.ranges, w.policy, w.Seed+c.term)
+	c.planner.RecallNamedLeavers(w.namedLeavers)
 	w.tellOfLinks()
 	if c.handoff != nil && w.now-c.stopped < handoffLifetime {
 		c.planner.Inherit(*c.handoff, w.now-c.stopped)

@@ -154,13 +154,17 @@ func (c *requestCmd) Run(w *World) error {
 		if c.Kind == "cancel" {
 			return p.Cancel(c.Range)
 		}
-		return p.Request(planner.Move{
+		m := planner.Move{
 			Kind:  planner.Kind(c.Kind),
 			Range: c.Range,
 			From:  c.From,
 			To:    c.To,
 			Into:  c.Into,
-		})
+		}
+		if m.Kind == planner.AddLearner && p.CheckRequest(m) == nil {
+			w.namedLeavers = p.NamedLeaversWith(m)
+		}
+		return p.Request(m)
 	})
 }
 

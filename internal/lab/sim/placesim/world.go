@@ -65,8 +65,10 @@ type World struct {
 	coordinator   coordinator
 	commandDelays commandDelays
 	policy        planner.Policy
-	judge         judge
-	report        Report
+	// namedLeavers outlasts every coordinator, as the policy does.
+	namedLeavers []planner.NamedLeaver
+	judge        judge
+	report       Report
 }
 
 // node is a storage node as it really is.

@@ -1,0 +1,14 @@
+# rule-changed-beside-absence: beside an absent replica, a raised rule breaks its spread and a lowered one stalls
+
+**Status:** fixed.
+
+**Found by** a model's reading of the planner, and reproduced in the simulator.
+
+**How it showed.** With a node stopped for maintenance, `--replicas 5 --spread rack` put a new replica in that node's rack. A repair did the same beside
+a second absent replica. And going from five replicas to three stalled while two of the nodes were in maintenance.
+
+**Cause.** `refusal` kept a new replica apart from live voters only. The choice of a voter to remove did not ask `safe`, which then refused it again and again.
+
+**Fix.** A hard spread counts every voter but the one that is replaced. A repair that finds no node tries the range's other lost replicas. The voter to remove is chosen among those that `safe` allows.
+
+**Tests.** `TestARaisedRuleKeepsItsSpreadFromAnAbsentReplica`, `TestAHardSpreadLetsEitherLostReplicaBeRepaired` and `TestALoweredRuleIsMetBesideMaintenance`.
