@@ -60,6 +60,10 @@ func (p *Planner) isExcused(r *rangemap.Range, voter rangemap.Replica) bool {
 
 // dueForRepair lists the voters that have been away for long enough to be replaced.
 func (p *Planner) dueForRepair(r *rangemap.Range) (due []rangemap.NodeID) {
+	c := p.countVoters(r)
+	if c.spare() < 0 {
+		return nil // A range without a majority cannot be repaired.
+	}
 	for _, voter := range r.Replicas {
 		if voter.Learner || !p.isMissed(r, voter) {
 			continue
@@ -69,7 +73,7 @@ func (p *Planner) dueForRepair(r *rangemap.Range) (due []rangemap.NodeID) {
 		alone.Replicas = slices.DeleteFunc(slices.Clone(r.Replicas), func(o rangemap.Replica) bool {
 			return o.Node != voter.Node && p.isMissed(r, o)
 		})
-		if p.repairNeed(&alone, p.countVoters(r), 0).From == voter.Node {
+		if p.repairNeed(&alone, c, 0).From == voter.Node {
 			due = append(due, voter.Node)
 		}
 	}
