@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "Garbage collection is {{ $value | humanizeDuration }} overdue."
           runbook: docs/runbooks.md#meridiangcstuck
+      - alert: MeridianDeletionsHeld
+        expr: max(meridian_deletions_held) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Since a recovery or a restore, deletions wait for an operator.
+          runbook: docs/runbooks.md#meridiandeletionsheld
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 0s

@@ -183,6 +183,19 @@ tests:
             exp_annotations:
               summary: Garbage collection is 1h 20m 0s overdue.
               runbook: docs/runbooks.md#meridiangcstuck
+  - name: held deletions are not forgotten
+    interval: 1m
+    input_series:
+      - {series: meridian_deletions_held, values: 1x30}
+    alert_rule_test:
+      - {alertname: MeridianDeletionsHeld, eval_time: 10m}
+      - alertname: MeridianDeletionsHeld
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Since a recovery or a restore, deletions wait for an operator.
+              runbook: docs/runbooks.md#meridiandeletionsheld
   - name: a frontend is slow only beyond what its distance explains
     interval: 1m
     input_series:

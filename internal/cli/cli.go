@@ -28,7 +28,7 @@ type Commands struct {
 	Drain       drainCmd       `cmd:"" group:"Operate" help:"Empty storage nodes, and then remove them."`
 	Maintenance maintenanceCmd `cmd:"" group:"Operate" help:"Let a node or a rack go away for a while without a repair."`
 	Pause       pauseCmd       `cmd:"" group:"Operate" help:"Stop starting repairs and balancing."`
-	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause."`
+	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause, or allow deletions again after a recovery."`
 	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Set how many replicas keys get, and where."`
 	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
 	GC          gcCmd          `cmd:"" group:"Operate" help:"Show and set how long old versions are kept."`

@@ -26,10 +26,25 @@ func (c pauseCmd) Run(ctx context.Context) error {
 			"may leave an extra replica until then."))
 }
 
-type resumeCmd struct{ operatorFlags }
+type resumeCmd struct {
+	// Deletions is off because the end of a pause must not pass for a check of the rules. There is
+	// no gain to measure. See journal/bugs/recovery-deletes-by-older-rules.md.
+	Deletions bool `help:"Instead of ending a pause, agree that the rules, the lifetime and the holds are right after a recovery or a restore. Old versions and extra replicas are then deleted again."`
+	operatorFlags
+	yesFlag
+}
 
 func (c resumeCmd) Run(ctx context.Context) error {
-	return act(ctx, c.operatorFlags, "/api/resume", nil, say("Resumed."))
+	if !c.Deletions {
+		return act(ctx, c.operatorFlags, "/api/resume", nil, say("Resumed."))
+	}
+	err := c.confirm(ctx, "Versions and replicas that `meridian gc` and `meridian rule` do not "+
+		"protect will be deleted. Go on?")
+	if err != nil {
+		return err
+	}
+	return act(ctx, c.operatorFlags, "/api/resume/deletions", nil,
+		say("Old versions and extra replicas may be deleted again."))
 }
 
 type ruleCmd struct {

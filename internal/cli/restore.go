@@ -154,6 +154,7 @@ func (c restoreCmd) report(plan recovery.Plan) error {
 	if c.JSON {
 		return PrintJSON(plan)
 	}
+	defer printHeldDeletions(plan)
 	if c.DryRun || c.Yes {
 		printPlan(os.Stdout, plan)
 	}

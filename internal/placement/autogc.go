@@ -62,7 +62,7 @@ func (l *Leader) addDefaultGC(records map[string]any) {
 
 // ChangeGCPolicy commits an edit of the lifetime, or of the limit on gateways' holds.
 func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) error {
-	return l.decide(ctx, gcKey, func() error {
+	err := l.decide(ctx, gcKey, func() error {
 		if l.FormatLevel() < autoGCLevel {
 			return fmt.Errorf("%w: garbage collection runs by itself only from format level %d: "+
 				"run `meridian upgrade finalize` first", ErrRefused, autoGCLevel)
@@ -77,6 +77,7 @@ func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) erro
 		}
 		return l.commit(map[string]any{gcKey: record})
 	})
+	return l.OnceProtected(ctx, err)
 }
 
 func (l *Leader) gcLoop() {

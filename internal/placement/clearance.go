@@ -92,6 +92,10 @@ func (l *Leader) ReportLocks(
 	if err != nil {
 		return pdext.Clearance{}, l.Confirmed(ctx, err)
 	}
+	if points.mayLackHolds {
+		// Even the last safe point may be from an entry that the old group never committed.
+		return pdext.Clearance{}, l.Confirm(ctx)
+	}
 	answer := l.clearance.note(report, spans, points.Collected, l.now())
 	answer.Unmatched = unmatched
 	answer.Resolves = l.clearance.resolves.Load()

@@ -70,6 +70,7 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	if err := decodeRecord(records, leaversKey, &named); err != nil {
 		return err
 	}
+	policy.KeepsSurplus = HoldsDeletions(records)
 	l.planner = planner.New(m, policy, rand.Uint64())
 	l.planner.RecallNamedLeavers(named)
 	l.planner.UseLinks(l.hears)

@@ -143,6 +143,8 @@ type RollReader struct {
 	last  roll.Contents
 	// decided is what last.Decisions is the digest of.
 	decided map[string][]byte
+	// wasHeld is HoldsDeletions of the last state, which is the one protection outside that digest.
+	wasHeld bool
 }
 
 type readNode struct {
@@ -230,6 +232,15 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		return c, err
 	}
 	c.Decisions = decisions
+	c.Protections = r.last.Protections
+	isHeld := HoldsDeletions(state.Records)
+	if decisions != r.last.Decisions || isHeld != r.wasHeld {
+		c.Protections, err = ProtectionsDigest(state.Records)
+	}
+	if err != nil {
+		return c, err
+	}
+	r.wasHeld = isHeld
 	r.last = c
 	return c, nil
 }

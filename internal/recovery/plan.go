@@ -60,6 +60,8 @@ type Plan struct {
 	IsBounded bool `json:"is_bounded"`
 	// Revoked are the revocations that the source lacks, and that the new generation keeps.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
+	// HoldsDeletions says that no old version or extra replica is deleted until an operator agrees.
+	HoldsDeletions bool `json:"holds_deletions"`
 	// Caveats are what cannot be guaranteed.
 	Caveats []string `json:"caveats"`
 
@@ -260,6 +262,10 @@ func (s Survey) plan(
 			return Plan{}, err
 		}
 	}
+	if !s.keepsProtections(state, call) {
+		state.Records = placement.WithDeletionsHeld(state.Records)
+	}
+	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
 	if !call.IsConclusive {
 		p.Wait += guessWait

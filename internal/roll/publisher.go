@@ -36,8 +36,8 @@ type Contents struct {
 	Digest  string
 	// ExclusionsDigest changes with each rebuild, removal and revocation (putback.go).
 	ExclusionsDigest string
-	// Decisions is as in Roll.
-	Decisions string
+	// Decisions and Protections are as in Roll.
+	Decisions, Protections string
 	// RegainedPrefix begins the keys of the Records that change without a decision. A log that has
 	// lost such changes takes them back from the roll.
 	RegainedPrefix string
@@ -270,6 +270,7 @@ func (p *Publisher) draft(
 		Keepers:         last.Keepers,
 		Digest:          contents.Digest,
 		Decisions:       contents.Decisions,
+		Protections:     contents.Protections,
 		Exclusions:      ledger.nextExclusions(contents.ExclusionsDigest, state.Index),
 		SinceID:         last.SinceID,
 		AwaitsWitnesses: contents.AwaitsWitnesses,
@@ -338,7 +339,8 @@ func sortedSet(ids []uint64) []uint64 {
 func (p *Publisher) isOutdated(last, next Roll, state leadership.State) bool {
 	isSame := slices.Equal(last.Keepers, next.Keepers) && slices.Equal(last.Former, next.Former) &&
 		slices.Equal(last.Excused, next.Excused) && slices.Equal(last.Members, next.Members) &&
-		last.Digest == next.Digest && last.AwaitsWitnesses == next.AwaitsWitnesses
+		last.Digest == next.Digest && last.AwaitsWitnesses == next.AwaitsWitnesses &&
+		last.Protections == next.Protections
 	return !isSame || next.HorizonMillis-last.HorizonMillis >= renewMillis ||
 		state.LastID()+spareIDs/2 > last.HorizonID || last.Position.Index < p.wantedIndex
 }

@@ -63,6 +63,9 @@ type Roll struct {
 	// Decisions is a digest of all in the log that only an operator may give up, whether the roll
 	// carries it or not: members, nodes, rules, settings, safe points and the like.
 	Decisions string `json:"decisions,omitempty"`
+	// Protections is a digest of the rules, the lifetime and the holds. A recovery whose state has
+	// another deletes nothing until an operator agrees. An earlier release leaves it empty.
+	Protections string `json:"protections,omitempty"`
 	// Exclusions dates the part of the records that must never be undone.
 	Exclusions Exclusions `json:"exclusions,omitzero"`
 	// SinceID is an ID from when the cluster began to keep a roll. The records know of every

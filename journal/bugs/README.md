@@ -75,6 +75,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## `recover` and `restore`
 
+- [recovery-deletes-by-older-rules](recovery-deletes-by-older-rules.md): a restore deleted replicas and versions that a lost rule, lifetime or hold had protected.
 - [backup-overwrites-device](backup-overwrites-device.md): `backup` overwrote a disk without asking.
 - [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.
 - [disk-backups-look-alike](disk-backups-look-alike.md): `backup --data` printed the same time for an older log.

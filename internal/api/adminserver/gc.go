@@ -25,6 +25,8 @@ func describeGC(r *http.Request, leader *placement.Leader) (any, error) {
 		Overdue: state.Overdue, Holds: holdsOf(state, leader),
 	}
 	switch search := leader.GCHold(); {
+	case leader.HoldsDeletions():
+		answer.HeldBy = placement.DeletionsHeldProblem + ": " + placement.DeletionsHeldRemedy
 	case search != nil:
 		answer.HeldBy = health.DescribeGCHold(search)
 	case !state.IsOn():

@@ -51,7 +51,7 @@ func (s *Server) pdWriteRoutes() []router.Route {
 		route("POST", evictions+"/config", withPlacement(pdAddScheduler)),
 		route("DELETE", evictions+"/delete/{id}", withPlacement(pdEndEviction)),
 
-		route("POST", "config", withPlacement(changing(pdSetConfig, pdhttp.ConfigOf))),
+		route("POST", "config", withPlacement(protecting(changing(pdSetConfig, pdhttp.ConfigOf)))),
 	}
 }
 

@@ -32,6 +32,13 @@ func resume(p *planner.Policy, _ struct{}) error {
 	return nil
 }
 
+func resumeDeletions(r *http.Request, leader *placement.Leader) (any, error) {
+	if _, err := httpjson.Decode[struct{}](r); err != nil {
+		return nil, err
+	}
+	return map[string]bool{"deletions_held": false}, leader.ResumeDeletions(r.Context())
+}
+
 // changing makes a handler that decodes a Request, applies it to the policy with edit, and commits
 // the result. It answers with one part of the new policy.
 func changing[Request, Part any](
@@ -49,6 +56,14 @@ func changing[Request, Part any](
 			return err
 		})
 		return edited, err
+	}
+}
+
+// protecting is for a handler that changes the rules.
+func protecting(do router.LeaderAnswer) router.LeaderAnswer {
+	return func(r *http.Request, leader *placement.Leader) (any, error) {
+		answer, err := do(r, leader)
+		return answer, leader.OnceProtected(r.Context(), err)
 	}
 }
 

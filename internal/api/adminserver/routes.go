@@ -92,12 +92,14 @@ func (s *Server) routes() []router.Route {
 
 		// The placement policy.
 		route("GET /api/rules", readers, withPlacement(query.FromPolicy(rulesOf))),
-		route("POST /api/rules", admins, withPlacement(changing(putRule, rulesOf))),
-		route("POST /api/rules/remove", admins, withPlacement(changing(removeRule, rulesOf))),
+		route("POST /api/rules", admins, withPlacement(protecting(changing(putRule, rulesOf)))),
+		route("POST /api/rules/remove", admins,
+			withPlacement(protecting(changing(removeRule, rulesOf)))),
 		route("GET /api/settings", readers, withPlacement(query.FromPolicy(settingsOf))),
 		route("POST /api/settings", admins, withPlacement(changing(putSettings, settingsOf))),
 		route("POST /api/pause", admins, withPlacement(changing(pause, pauseOf))),
 		route("POST /api/resume", admins, withPlacement(changing(resume, pauseOf))),
+		route("POST /api/resume/deletions", admins, withPlacement(resumeDeletions)),
 
 		// Garbage collection.
 		route("GET /api/gc", readers, withPlacement(describeGC)),

@@ -73,6 +73,8 @@ type Census struct {
 	GCHeld string `json:"gc_held,omitempty"`
 	// GCOverdue is how long ago the lifetime ended for the oldest versions that are still kept.
 	GCOverdue time.Duration `json:"gc_overdue_ns,omitempty"`
+	// DeletionsHeld says that deletions wait for an operator, after a recovery or a restore.
+	DeletionsHeld bool `json:"deletions_held,omitempty"`
 	// RefusedGateway names a caller that seems to use client-go, which is not admitted.
 	RefusedGateway string `json:"refused_gateway,omitempty"`
 	// ExpiringNodes and ExpiringRelays are those whose certificates need to be renewed.
@@ -163,6 +165,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Unverified = leader.Missed().Unverified
 	c.GCHeld = DescribeGCHold(leader.GCHold())
 	c.GCOverdue = leader.GCOverdue()
+	c.DeletionsHeld = leader.HoldsDeletions()
 	c.RefusedGateway = leader.RefusedGateway()
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()

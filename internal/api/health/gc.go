@@ -32,3 +32,19 @@ func gcHeld(o *Overview, _ time.Time) string {
 	}
 	return "old versions are not being collected: " + o.Census.GCHeld
 }
+
+// deletionsHeld warns once something would have been deleted. Until then there is only a note.
+func deletionsHeld(o *Overview, _ time.Time) string {
+	c := o.Census
+	if c == nil || !c.DeletionsHeld || (c.GCOverdue == 0 && c.Progress.Misplaced == 0) {
+		return ""
+	}
+	return placement.DeletionsHeldProblem
+}
+
+func (o *Overview) noteHeldDeletions(now time.Time) {
+	if o.Census != nil && o.Census.DeletionsHeld && deletionsHeld(o, now) == "" {
+		o.Notes = append(o.Notes,
+			placement.DeletionsHeldProblem+": "+placement.DeletionsHeldRemedy)
+	}
+}

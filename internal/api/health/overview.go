@@ -251,6 +251,7 @@ func (o *Overview) evaluate(now time.Time) {
 		}
 	}
 	o.judgeZones()
+	o.noteHeldDeletions(now)
 	o.Waits = o.listWaits()
 	o.Warnings = o.warnings(now)
 	o.Verdict = Healthy

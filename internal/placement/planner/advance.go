@@ -234,7 +234,8 @@ func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 	maySwap := isOurs && (leaver.Node == m.From || m.From == 0)
 	sharesDomain := p.node(m.To).crowding([]*node{p.node(leaver.Node)}) > 0
 	undoesMove := leaver.Node == r.Leader && p.leadWouldGoBack(r)
-	if needsTheLearner || (maySwap && (sharesDomain || p.policy.Paused || !undoesMove)) {
+	wouldStay := p.policy.Paused || p.policy.KeepsSurplus
+	if needsTheLearner || (maySwap && (sharesDomain || wouldStay || !undoesMove)) {
 		return leaver.Node
 	}
 	return 0
@@ -254,7 +255,8 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 	alreadyRemoved := m.From != 0 && !hasReplicaOn(r, m.From)
 	// A copy that replaces no known voter may find a surplus that is due to a lowered rule.
 	isHeld := m.From == 0 && p.policy.Paused
-	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved || isHeld {
+	isKept := p.policy.KeepsSurplus && (m.From == 0 || m.Kind == Remove)
+	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved || isHeld || isKept {
 		// Nothing is left to remove. But if the new replica was meant to lead, it could not take
 		// over while it was a learner, so the lead went to another voter. Pass it on now.
 		transferIsDue := m.settlesAt != 0 && nextCanLead

@@ -64,7 +64,7 @@ func (p *Planner) diagnose(
 	}
 	repair := p.repairNeed(r, c, sinceReport)
 	switch {
-	case p.hasSurplus(r, c):
+	case p.hasSurplus(r, c) && !p.policy.KeepsSurplus:
 		return wants(Remove, Reason{Cause: TooManyReplicas}, 0, 0)
 	case straddles(r, ruleEnd):
 		split := wants(Split, Reason{Cause: RuleBoundary}, 0, 0)
@@ -83,6 +83,11 @@ func (p *Planner) diagnose(
 			return eviction
 		}
 		return repair.recheckedFor(lead)
+	case p.hasSurplus(r, c):
+		if eviction := p.evictionNeed(r, rule); eviction.exists() {
+			return eviction
+		}
+		return onHold(Reason{Cause: DeletionsHeld}, recheckAfter).recheckedFor(lead)
 	}
 	if placement := p.placementNeed(r, rule); placement.exists() {
 		return placement.recheckedFor(lead)

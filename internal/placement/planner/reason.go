@@ -72,6 +72,7 @@ const (
 	LeaderUnready Cause = "leader-unready"
 	MostlySilent  Cause = "mostly-silent"
 	Paused        Cause = "paused"
+	DeletionsHeld Cause = "deletions-held"
 	NoTarget      Cause = "no-target"
 	BudgetSpent   Cause = "budget-spent"
 	Stuck         Cause = "stuck"
@@ -174,6 +175,8 @@ var wording = map[Cause]string{
 		"which points at the network and not at their disks: planning waits for them",
 	Paused:   "planning is paused: resume it to go on",
 	NoTarget: "no node can take it: add one, or loosen its rule",
+	DeletionsHeld: "it has more replicas than its rule asks for, but a later rule may be lost: " +
+		"check the rules, and run `meridian resume --deletions`",
 	OverBudget: "the budgets have no room for the copy to node {node}, " +
 		"now that the range has grown or has another leader",
 	Cancelled: "an operator cancelled the move",

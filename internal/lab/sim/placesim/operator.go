@@ -40,13 +40,14 @@ func (w *World) setPolicy(next planner.Policy) error {
 type setCmd struct {
 	RepairWait, RackWait, ZoneWait time.Duration
 	Source, Target, Rack, Cluster  []int32
-	Paused                         bool
+	Paused, KeepsSurplus           bool
 }
 
 func (c *setCmd) Run(w *World) error {
 	next := w.policy
 	s := &next.Settings
 	next.Paused = c.Paused
+	next.KeepsSurplus = c.KeepsSurplus
 	s.RepairWait = cmp.Or(c.RepairWait, s.RepairWait)
 	s.RackWait = cmp.Or(c.RackWait, s.RackWait)
 	s.ZoneWait = cmp.Or(c.ZoneWait, s.ZoneWait)

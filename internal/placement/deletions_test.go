@@ -1,0 +1,67 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func TestNothingIsDeletedUntilAnOperatorAgrees(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	keepsSurplus := func() (keeps bool) {
+		s.members[1].inspect(func(_ *rangemap.Map, p *planner.Planner) {
+			keeps = p.Policy().KeepsSurplus
+		})
+		return keeps
+	}
+	labtest.Must(t, s.shorten(0))
+	before := uint64(s.after(30).SafePoint)
+	lostHold := s.now()
+	s.members[0].restore(placement.WithDeletionsHeld(s.Records("")))
+	s.failOver(0, 1)
+	labtest.Must(t, s.leader.ChangePolicy(s.ctx, func(*planner.Policy) error { return nil }))
+
+	state := s.after(40)
+	if uint64(state.SafePoint) != before || state.Overdue < 20*time.Second || !keepsSurplus() {
+		t.Errorf("deletions do not wait at %d, or not visibly: %+v", before, state)
+	}
+	if raised, err := s.leader.RaiseSafePoint(s.ctx, uint64(s.now())); raised != before {
+		t.Errorf("a client has raised the safe point to %d (%v)", raised, err)
+	}
+	clearance, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{
+		Node: 1, SafePoint: before, Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	})
+	if err != nil || clearance.Cleared != 0 {
+		t.Errorf("a node is told to collect: %+v, %v", clearance, err)
+	}
+
+	_, err = s.leader.SetServiceSafePoint(s.ctx, "backup", uint64(lostHold), 3600)
+	labtest.Must(t, err)
+	labtest.Must(t, s.leader.ResumeDeletions(s.ctx))
+	if point := s.after(20).SafePoint; point != lostHold || keepsSurplus() {
+		t.Errorf("deletions have not resumed up to the hold: the safe point is %d", point)
+	}
+}
+
+func TestAHoldOrALifetimeIsConfirmedOnlyOnceTheRollHasIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	s.membersKeepUp.Store(true)
+	s.keepersAreAway.Store(true)
+	_, holdErr := s.leader.SetServiceSafePoint(s.ctx, "backup", uint64(s.now()), 3600)
+	if err := s.shorten(0); err == nil || holdErr == nil {
+		t.Errorf("a restore could lose these unnoticed: the lifetime: %v, the hold: %v",
+			err, holdErr)
+	}
+}
