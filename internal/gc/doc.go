@@ -41,7 +41,9 @@
 // began. The search therefore meets each lock that is left, and no span counts until a read has
 // found it free of them. Resolving a lock proves nothing by itself. The finding is about keys, and
 // rests on committed entries, so it stays true through splits, merges, moves and elections. A range
-// without a majority cannot be read, and then nothing is cleared anywhere.
+// without a majority cannot be read, and then nothing is cleared anywhere. The other ranges
+// then drop just the values of hidden versions, and raise their horizons. That needs no search,
+// since every commit record stays where it was (store/mvcc/oldvalues.go).
 //
 // A lock that arrives after the search belongs to a transaction that can commit only above the safe
 // point, so its record is not at risk before the next search. A transaction that is undecided below

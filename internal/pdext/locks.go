@@ -21,6 +21,7 @@ const (
 const (
 	needsFromField protowire.Number = 7711 + iota
 	keepFromField
+	stalledField
 )
 
 const (
@@ -59,6 +60,9 @@ type Clearance struct {
 	Cleared uint64
 	// KeepFrom is the start timestamp from which they must keep transactions' outcomes, or 0.
 	KeepFrom uint64
+	// Stalled is the safe point while the search gets nowhere, or 0. The nodes may drop old values
+	// below it, but no version.
+	Stalled uint64
 	// Searching is the safe point below which they must now search for locks, or 0.
 	Searching uint64
 	// Unmatched are the ranges of the report that did not count, and must be reported again.
@@ -107,6 +111,7 @@ func SetClearance(answer *pdpb.GetGCSafePointResponse, c Clearance) {
 	values := append([]uint64{c.Cleared, c.Searching}, c.Unmatched...)
 	answer.XXX_unrecognized = field(clearanceField, values...)
 	answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(keepFromField, c.KeepFrom)...)
+	answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(stalledField, c.Stalled)...)
 	if c.Resolves {
 		answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(resolvesField, 1)...)
 	}
@@ -123,6 +128,7 @@ func ClearanceOf(answer *pdpb.GetGCSafePointResponse) Clearance {
 		Cleared: values[0], Searching: values[1], Unmatched: values[fixed:],
 		Resolves: len(list(answer.XXX_unrecognized, resolvesField, 1)) > 0,
 		KeepFrom: single(answer.XXX_unrecognized, keepFromField),
+		Stalled:  single(answer.XXX_unrecognized, stalledField),
 	}
 }
 

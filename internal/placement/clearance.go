@@ -41,7 +41,7 @@ const (
 	// every range a quorum check.
 	searchInterval = 10 * time.Second
 	// lockPatience is how long one lock may hold up a search before operators are told. A live
-	// transaction normally ends far sooner.
+	// transaction normally ends far sooner. After as long without progress, old values are dropped.
 	lockPatience = 15 * time.Second
 	// searchPatience is how long a search may make no progress before operators are told.
 	searchPatience = time.Minute
@@ -63,7 +63,7 @@ type clearance struct {
 type lockSearch struct {
 	safePoint uint64
 	clear     spanSet
-	// progressAt is when the search began, or last counted a range.
+	// progressAt is when the search began, or last gained some keys.
 	progressAt time.Duration
 	// locks has the oldest lock that each node reports.
 	locks map[rangemap.NodeID]reportedLock
@@ -177,6 +177,9 @@ func (c *clearance) note(
 	if c.search != nil {
 		answer.Searching = c.search.safePoint
 	}
+	if c.search != nil && now-c.search.progressAt >= lockPatience && c.resolves.Load() {
+		answer.Stalled = safePoint
+	}
 	return answer
 }
 
@@ -188,8 +191,11 @@ func (c *clearance) lastCleared() uint64 {
 
 func (s *lockSearch) note(report pdext.LockReport, spans []span, now time.Duration) {
 	for _, clear := range spans {
-		s.clear.add(clear)
-		s.progressAt = now
+		// A range is reported again after each split and election, which must hide no stall.
+		if !s.clear.covers(clear) {
+			s.clear.add(clear)
+			s.progressAt = now
+		}
 	}
 	node := rangemap.NodeID(report.Node)
 	if report.Oldest.Range == 0 {
@@ -272,6 +278,14 @@ func (set *spanSet) add(s span) {
 		}
 	}
 	set.byStart.Set(string(s.start), s)
+}
+
+func (set *spanSet) covers(s span) (covers bool) {
+	set.byStart.Descend(string(s.start), func(_ string, before span) bool {
+		covers = len(before.end) == 0 || (len(s.end) > 0 && before.reaches(s.end))
+		return false
+	})
+	return covers
 }
 
 // firstGap returns the lowest key that is not in the set, or false if all keys are.

@@ -78,3 +78,24 @@ func TestASafePointIsClearedOnlyOnceAllKeysAreSearchedForIt(t *testing.T) {
 		}
 	}
 }
+
+// The right range has no majority, and the left one is reported again after each of its elections.
+func TestAStalledSearchIsToldAndLetsOldValuesGo(t *testing.T) {
+	var c clearance
+	c.resolves.Store(true)
+	report := pdext.LockReport{Node: 1, SafePoint: 10}
+	for now := time.Duration(0); now <= searchPatience; now += 5 * time.Second {
+		safePoint := 10 + uint64(now.Seconds())
+		got := c.note(report, []span{{end: []byte("m")}}, safePoint, now)
+		if got.Cleared != 0 || (got.Stalled == safePoint) != (now >= lockPatience) {
+			t.Fatalf("after %v the nodes are told %+v", now, got)
+		}
+	}
+	if c.hold(searchPatience) == nil {
+		t.Error("operators are not told of the range that is down")
+	}
+	got := c.note(report, []span{{start: []byte("m")}}, 99, searchPatience)
+	if got.Cleared != 10 || got.Stalled != 0 {
+		t.Errorf("once it is back, the nodes are told %+v", got)
+	}
+}

@@ -72,7 +72,9 @@ type clearedPoint struct {
 	atomic.Uint64
 	// keepFrom is an mvcc.KeepFrom. It is set first.
 	keepFrom atomic.Uint64
-	moved    chan struct{}
+	// stalled is as in pdext.Clearance.
+	stalled atomic.Uint64
+	moved   chan struct{}
 }
 
 func (c *clearedPoint) set(safePoint, keepFrom uint64) {

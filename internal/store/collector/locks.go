@@ -249,6 +249,7 @@ func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
 		return nil
 	}
 	clearance := pdext.ClearanceOf(answer)
+	c.cleared.stalled.Store(clearance.Stalled)
 	c.cleared.set(clearance.Cleared, clearance.KeepFrom)
 	unmatched := map[uint64]bool{}
 	for _, id := range clearance.Unmatched {

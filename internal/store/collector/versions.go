@@ -26,6 +26,8 @@ type removal struct {
 	// known has the node's replicas as of the last pass, in the order of their keys. It is not
 	// stored, so after a restart each range is read in full once.
 	known []progress
+	// emptied is like known, but for the dropping of old values.
+	emptied []progress
 	// keepFrom is that of the last pass.
 	keepFrom mvcc.KeepFrom
 }
@@ -44,6 +46,9 @@ func (c *removal) run(ctx context.Context) {
 			return
 		case <-c.cleared.moved:
 		case <-time.After(retryInterval):
+		}
+		if err := c.dropOldValues(ctx); err != nil {
+			slog.Debug("old values were left for the next time", "node", c.Node, "why", err)
 		}
 		safePoint := c.cleared.Load()
 		if safePoint == 0 {
@@ -133,4 +138,39 @@ func (c *removal) collect(ctx context.Context, p *progress, safePoint uint64) er
 		})
 	}
 	return c.Read(kvapi.WithRequestTime(ctx, safePoint), p.Route, read)
+}
+
+// dropOldValues keeps the disk from filling while the search for locks is stalled. It goes on past
+// a range that fails, since that may be the one which stalls the search.
+func (c *removal) dropOldValues(ctx context.Context) error {
+	safePoint := c.cleared.stalled.Load()
+	if safePoint == 0 {
+		c.emptied = nil
+		return nil
+	}
+	replicas, err := c.Replicas(ctx)
+	if err := cmp.Or(err, c.Issued.Check(ctx, safePoint)); err != nil {
+		return err
+	}
+	c.emptied = inherit(c.emptied, replicas)
+	collected := inherit(c.known, replicas)
+	for i, p := range c.emptied {
+		if p.Route == nil || p.collectedAt >= safePoint || c.cleared.stalled.Load() == 0 {
+			continue
+		}
+		drop := func(data pebble.Reader, r mvcc.Range) error {
+			work := c.beginWork()
+			defer work.rest(ctx)
+			return kvapi.DropOldValues(ctx, c.Ranges, p.Route, data, mvcc.GarbageSearch{
+				Range: r, Since: max(p.collectedAt, collected[i].collectedAt), SafePoint: safePoint,
+				Rest: func() { work.rest(ctx) },
+			})
+		}
+		if failure := c.Read(kvapi.WithRequestTime(ctx, safePoint), p.Route, drop); failure != nil {
+			err = failure
+		} else {
+			c.emptied[i].collectedAt = safePoint
+		}
+	}
+	return err
 }
