@@ -254,6 +254,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Transactions, scans and garbage collection
 
+- [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.
 - [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.
 - [abandoned-scans-block-reads](abandoned-scans-block-reads.md): scans that were given up went on running, and blocked their gateway's other reads.

@@ -311,3 +311,25 @@ func TestManyExpiredLocksAboveTheSafePointHoldUpNoSearch(t *testing.T) {
 		t.Error("the search still waits for locks that are not in its way")
 	}
 }
+
+// a and b name each other. c names d, which names the true primary key.
+func TestLocksThatNameEachOtherHoldUpNoSearch(t *testing.T) {
+	r, config := newOneRange(t)
+	for key, primary := range map[string]string{"a": "b", "b": "a", "c": "d", "d": elsewhere} {
+		r.write(&kvrpcpb.PrewriteRequest{
+			Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, PrimaryLock: []byte(primary),
+			StartVersion: 10, LockTtl: 1 << 40,
+		})
+	}
+	r.outcome = &mvcc.Outcome{IsDecided: true, CommitTS: 11}
+	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	var s rangeSearch
+	if lock := c.searchRange(t.Context(), &s, new(kvrpcpb.Context)); !s.clear {
+		t.Fatalf("the search has stopped at %v", lock)
+	}
+	for key, want := range map[string]uint64{"a": 0, "b": 0, "c": 11, "d": 11} {
+		if got, err := mvcc.OutcomeAt(r.db, r.state, []byte(key), 10); got.CommitTS != want {
+			t.Errorf("%s has the outcome %+v (%v)", key, got, err)
+		}
+	}
+}

@@ -31,7 +31,7 @@ func Settle(
 	txns.SetLimit(txnsAtOnce)
 	for txn, locked := range keys {
 		txns.Go(func() error {
-			outcome, err := decide(ctx, ranges, issued, txn)
+			outcome, err := followToPrimary(ctx, ranges, issued, txn)
 			if err != nil || !outcome.IsDecided {
 				return err
 			}
@@ -53,6 +53,25 @@ func Settle(
 	return txns.Wait()
 }
 
+// maxFalsePrimaries is how many locks are followed that each name another key as the primary.
+const maxFalsePrimaries = 4
+
+// followToPrimary is decide, but for a faulty client's locks too. If those name each other in a
+// circle, no key can decide them, and they would hold up the search for ever. So they are rolled
+// back once the safe point has passed them.
+func followToPrimary(
+	ctx context.Context, ranges Ranges, issued *Issued, txn Txn,
+) (mvcc.Outcome, error) {
+	for range maxFalsePrimaries {
+		outcome, err := decide(ctx, ranges, issued, txn)
+		if err != nil || outcome.OtherPrimary == nil || txn.StartTS >= ranges.SafePoint() {
+			return outcome, err
+		}
+		txn.Primary = *outcome.OtherPrimary
+	}
+	return mvcc.Outcome{IsDecided: true}, nil
+}
+
 // decide has a transaction rolled back if its primary's range finds it abandoned, and then reads
 // its outcome there.
 func decide(ctx context.Context, ranges Ranges, issued *Issued, txn Txn) (mvcc.Outcome, error) {
@@ -63,7 +82,7 @@ func decide(ctx context.Context, ranges Ranges, issued *Issued, txn Txn) (mvcc.O
 		return ranges.Outcome(ctx, txn)
 	}
 	// A read wakes no range, and most old locks are of transactions that have been decided.
-	if outcome, err := ask(); err != nil || outcome.IsDecided {
+	if outcome, err := ask(); err != nil || outcome.IsDecided || outcome.OtherPrimary != nil {
 		return outcome, err
 	}
 	if err := expire(ctx, ranges, issued, txn); err != nil {

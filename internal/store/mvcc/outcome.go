@@ -16,6 +16,9 @@ type Outcome struct {
 	CommitTS  uint64
 	// MinCommitTS is the earliest timestamp at which an undecided transaction can commit.
 	MinCommitTS uint64
+	// OtherPrimary is set if the key's lock names another as the primary, as only a faulty client's
+	// does.
+	OtherPrimary *string
 }
 
 // OutcomeAt reads a transaction's outcome at its primary key. It calls a forgotten transaction
@@ -33,6 +36,9 @@ func OutcomeAt(data pebble.Reader, r Range, primary []byte, startTS uint64) (Out
 			startTS < a.Horizon
 	} else {
 		outcome.MinCommitTS = max(outcome.MinCommitTS, l.MinCommitTs)
+		if !bytes.Equal(l.PrimaryLock, primary) {
+			outcome.OtherPrimary = new(string(l.PrimaryLock))
+		}
 	}
 	return outcome, a.err
 }

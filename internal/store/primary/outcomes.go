@@ -20,8 +20,11 @@ func (a *Asker) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outcom
 		return outcome, err
 	}
 	var decided uint64
-	_, err = wire.ReadNumbers(answer, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+	rest, err := wire.ReadNumbers(answer, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
 	outcome.IsDecided = decided != 0
+	if other, found := bytes.CutPrefix(rest, answerYes); found {
+		outcome.OtherPrimary = new(string(other))
+	}
 	return outcome, err
 }
 
@@ -39,5 +42,9 @@ func encodeOutcome(outcome mvcc.Outcome) []byte {
 	if outcome.IsDecided {
 		decided = 1
 	}
-	return wire.AppendNumbers(nil, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+	encoded := wire.AppendNumbers(nil, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+	if outcome.OtherPrimary != nil { // An older release reads no further than the numbers.
+		encoded = append(append(encoded, answerYes...), *outcome.OtherPrimary...)
+	}
+	return encoded
 }
