@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -19,13 +20,18 @@ import (
 // safePointTimeout is above the 2 s for which a member holds a call while there is no leader.
 const safePointTimeout = 4 * time.Second
 
-// GC lets the storage nodes collect the versions that no snapshot at or after safePoint can see. It
-// first ends every transaction that began before then. It returns the cluster's safe point, which
-// never goes back, and which a backup can hold lower. Under TLS it needs an admin's certificate.
+// GC lets the storage nodes collect the versions that no snapshot at or after safePoint can see. A
+// backup's hold can lower that. It first ends every transaction that began earlier. It returns the
+// cluster's safe point, which never goes back. Under TLS it needs an admin's certificate.
 func (db *DB) GC(ctx context.Context, safePoint client.Timestamp) (client.Timestamp, error) {
 	if err := db.checkIssued(ctx, safePoint); err != nil {
 		return 0, err
 	}
+	held, err := db.atAnyMember(ctx, lowestHold)
+	if err != nil {
+		return 0, err
+	}
+	safePoint = min(safePoint, held)
 	for rest := (scan{}); safePoint > 0 && !rest.isDone; {
 		clear := func(ctx context.Context, to target) (err error) {
 			rest, err = db.clearLocks(ctx, to, rest, safePoint)
@@ -35,7 +41,7 @@ func (db *DB) GC(ctx context.Context, safePoint client.Timestamp) (client.Timest
 			return 0, err
 		}
 	}
-	return db.raiseSafePoint(ctx, safePoint)
+	return db.atAnyMember(ctx, raisingTo(safePoint))
 }
 
 // clearLocks resolves one page of a range's old locks, and returns what remains to be searched.
@@ -77,18 +83,43 @@ func (db *DB) clearLocks(
 	}
 }
 
-// raiseSafePoint tries one member after another. Each passes the call on to the leader.
-func (db *DB) raiseSafePoint(
-	ctx context.Context, safePoint client.Timestamp,
-) (client.Timestamp, error) {
+// safePointCall is one of PD's calls about safe points. It returns the reply's header too.
+type safePointCall func(
+	context.Context, pdpb.PDClient, *pdpb.RequestHeader,
+) (uint64, *pdpb.ResponseHeader, error)
+
+// lowestHold ends a hold that nobody has, which is how PD's protocol asks for the lowest one.
+func lowestHold(
+	ctx context.Context, pd pdpb.PDClient, header *pdpb.RequestHeader,
+) (uint64, *pdpb.ResponseHeader, error) {
+	reply, err := pd.UpdateServiceGCSafePoint(ctx,
+		&pdpb.UpdateServiceGCSafePointRequest{Header: header, ServiceId: []byte("txn.DB.GC")})
+	if string(reply.GetServiceId()) == "gc_worker" { // That is the safe point itself.
+		return math.MaxUint64, reply.GetHeader(), err
+	}
+	return reply.GetMinSafePoint(), reply.GetHeader(), err
+}
+
+func raisingTo(safePoint client.Timestamp) safePointCall {
+	return func(
+		ctx context.Context, pd pdpb.PDClient, header *pdpb.RequestHeader,
+	) (uint64, *pdpb.ResponseHeader, error) {
+		reply, err := pd.UpdateGCSafePoint(ctx,
+			&pdpb.UpdateGCSafePointRequest{Header: header, SafePoint: uint64(safePoint)})
+		return reply.GetNewSafePoint(), reply.GetHeader(), err
+	}
+}
+
+// atAnyMember tries one member after another. Each passes the call on to the leader.
+func (db *DB) atAnyMember(ctx context.Context, ask safePointCall) (client.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var pauses backoff
 	for turn := 0; ; turn++ {
 		addrs := db.router.Addrs()
-		raised, err := db.raiseSafePointAt(ctx, addrs[turn%len(addrs)], safePoint)
+		answer, err := db.atMember(ctx, addrs[turn%len(addrs)], ask)
 		if err == nil || status.Code(err) == codes.PermissionDenied {
-			return raised, err
+			return answer, err
 		}
 		if ended := pauses.wait(ctx); ended != nil {
 			return 0, fmt.Errorf("no member has moved the safe point: %w (last: %v)", ended, err)
@@ -96,8 +127,8 @@ func (db *DB) raiseSafePoint(
 	}
 }
 
-func (db *DB) raiseSafePointAt(
-	ctx context.Context, addr string, safePoint client.Timestamp,
+func (db *DB) atMember(
+	ctx context.Context, addr string, ask safePointCall,
 ) (client.Timestamp, error) {
 	var dial []grpc.DialOption
 	if db.certs != nil {
@@ -110,11 +141,10 @@ func (db *DB) raiseSafePointAt(
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, safePointTimeout)
 	defer cancel()
-	reply, err := pdpb.NewPDClient(conn).UpdateGCSafePoint(ctx, &pdpb.UpdateGCSafePointRequest{
-		Header: &pdpb.RequestHeader{ClusterId: db.oracle.Cluster()}, SafePoint: uint64(safePoint),
-	})
-	if refused := reply.GetHeader().GetError(); refused != nil {
+	answer, header, err := ask(ctx, pdpb.NewPDClient(conn),
+		&pdpb.RequestHeader{ClusterId: db.oracle.Cluster()})
+	if refused := header.GetError(); refused != nil {
 		return 0, errors.New(refused.Message)
 	}
-	return client.Timestamp(reply.GetNewSafePoint()), err
+	return client.Timestamp(answer), err
 }

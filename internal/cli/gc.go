@@ -46,18 +46,16 @@ func (c gcSetCmd) Run(ctx context.Context) error {
 	if c.Lifetime == nil && c.MaxHold == nil {
 		return cmdline.BadInput(errors.New("give --lifetime or --max-hold"))
 	}
-	if c.Lifetime != nil {
-		if err := c.confirmLifetime(ctx, *c.Lifetime); err != nil {
-			return err
-		}
+	if err := c.confirmShortening(ctx); err != nil {
+		return err
 	}
 	change := admin.GCChange{Lifetime: c.Lifetime, MaxHold: c.MaxHold}
 	return act(ctx, c.operatorFlags, "/api/gc", change, printGC)
 }
 
-// confirmLifetime asks before a change that deletes versions which would otherwise be kept.
-func (c gcSetCmd) confirmLifetime(ctx context.Context, lifetime time.Duration) error {
-	if lifetime <= 0 {
+// confirmShortening asks before a change that deletes versions which would otherwise be kept.
+func (c gcSetCmd) confirmShortening(ctx context.Context) error {
+	if c.Lifetime != nil && *c.Lifetime <= 0 {
 		return cmdline.BadInput(
 			errors.New("--lifetime must be positive: to stop, run `meridian gc off`"))
 	}
@@ -65,11 +63,19 @@ func (c gcSetCmd) confirmLifetime(ctx context.Context, lifetime time.Duration) e
 	if err := c.api.Get(ctx, "/api/gc", &present); err != nil {
 		return err
 	}
-	if present.IsOn() && lifetime >= present.Lifetime {
+	var effects string
+	if c.Lifetime != nil && (!present.IsOn() || *c.Lifetime < present.Lifetime) {
+		effects += fmt.Sprintf("Versions that were replaced over %v ago will be deleted. ",
+			*c.Lifetime)
+	}
+	if c.MaxHold != nil && *c.MaxHold >= 0 && *c.MaxHold < present.MaxHold {
+		effects += fmt.Sprintf("Transactions that outlast the lifetime by over %v will fail. ",
+			*c.MaxHold)
+	}
+	if effects == "" {
 		return nil
 	}
-	return c.confirm(ctx,
-		"Versions that were replaced over %v ago will be deleted. Go on?", lifetime)
+	return c.confirm(ctx, "%sGo on?", effects)
 }
 
 type gcOffCmd struct{ operatorFlags }

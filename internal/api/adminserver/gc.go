@@ -76,7 +76,7 @@ func changeGC(r *http.Request, leader *placement.Leader) (any, error) {
 	return describeGC(r, leader)
 }
 
-func holdGC(r *http.Request, leader *placement.Leader) (any, error) {
+func (s *Server) holdGC(r *http.Request, leader *placement.Leader) (any, error) {
 	hold, err := httpjson.Decode[admin.GCHoldRequest](r)
 	if err != nil {
 		return nil, err
@@ -84,6 +84,12 @@ func holdGC(r *http.Request, leader *placement.Leader) (any, error) {
 	if hold.Timestamp == 0 || hold.For < time.Second {
 		return nil, httpjson.Errorf(http.StatusBadRequest,
 			"a hold needs a timestamp, and must last for at least 1s")
+	}
+	_, ceilingMillis := s.member.OracleTime()
+	if hold.Timestamp.Millis() > ceilingMillis+hold.For.Milliseconds() {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%d is a timestamp of %s, so the hold "+
+			"would end before it protects anything: take one from `meridian timestamp`",
+			hold.Timestamp, hold.Timestamp.Time().UTC().Format(time.RFC3339))
 	}
 	lowest, err := leader.SetServiceSafePoint(
 		r.Context(), hold.Service, uint64(hold.Timestamp), int64(math.Ceil(hold.For.Seconds())))

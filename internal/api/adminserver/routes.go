@@ -104,7 +104,7 @@ func (s *Server) routes() []router.Route {
 		// Garbage collection.
 		route("GET /api/gc", readers, withPlacement(describeGC)),
 		route("POST /api/gc", admins, withPlacement(changeGC)),
-		route("POST /api/gc/hold", admins, withPlacement(holdGC)),
+		route("POST /api/gc/hold", admins, withPlacement(s.holdGC)),
 		route("POST /api/gc/release", admins, withPlacement(releaseGC)),
 
 		// Certificates.

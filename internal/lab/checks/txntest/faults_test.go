@@ -383,3 +383,16 @@ func TestGCSparesATransactionThatBeganAtTheSafePoint(t *testing.T) {
 	in.Put([]byte("a"), []byte("paid"))
 	labtest.Must(t, in.Commit(t.Context()))
 }
+
+func TestGCSparesATransactionThatAHoldProtects(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	admin := labtest.DB(t, c)
+	held := put(t, admin, []byte("a"), "1")
+	awaitGC(t, c, "nightly", "hold", "nightly", fmt.Sprint(uint64(held)), "--for", "1h")
+	finish := stallCommit(t, c, []byte("b"), []byte("c"))
+	safePoint, err := admin.GC(t.Context(), put(t, admin, []byte("a"), "2"))
+	if err := errors.Join(err, finish()); err != nil || safePoint != held {
+		t.Errorf("the safe point is %d, and the hold %d: %v", safePoint, held, err)
+	}
+}

@@ -80,6 +80,8 @@ func TestAGatewayHoldsItsSnapshotThroughARelayAndAFailoverUntilItDies(t *testing
 	put(t, db, key, "3")
 
 	awaitGC(t, c, "nothing was changed", "set", "--lifetime", "10s")
+	awaitGC(t, c, "nothing was changed", "set", "--max-hold", "0s")
+	awaitGC(t, c, "protects anything", "hold", "b", "1800000000000000000", "--for", "1h")
 	awaitGC(t, c, "must be from 10s", "set", "--lifetime", "1s", "--yes")
 	awaitGC(t, c, "10s, and up to 24h", "set", "--lifetime", "10s", "--yes")
 	awaitGC(t, c, "a gateway behind "+c.Relays[0].Addr+" has a hold")
