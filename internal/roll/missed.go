@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -89,6 +90,20 @@ func (m Missed) returned(contents Contents) []uint64 {
 	})
 }
 
+// unasked lists some of the nodes that have yet to tell this leader what they hold. After a
+// recovery that heard too few keepers, any node may have been a keeper of a later roll.
+func (p *Publisher) unasked(now time.Duration, contents Contents) (ids []uint64) {
+	for _, n := range contents.Nodes {
+		c := p.contact(n.ID)
+		isDue := !c.hasAnswered && (c.isCalled || now >= c.nextCallAt)
+		mayAnswer := !n.IsGone && !n.IsSilent && !n.IsForeign
+		if mayAnswer && (p.mustShow(c, contents) || (isDue && len(ids) < maxKeepers)) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 // beforeAnyRoll is the Call.ShowAfter that has a keeper show whatever it holds.
 var beforeAnyRoll = Version{Fence: leadership.Fence{Generation: 1}}
 
@@ -115,8 +130,8 @@ func (p *Publisher) takeMissed(state leadership.State, contents Contents) map[st
 		}
 		if isUnread && isSigned {
 			m.Removed = append(m.Removed, excluded.Removed...)
-		} else if isUnread && len(m.Unverified) < 2*maxKeepers {
-			m.Unverified[keeper] = excluded.bounded()
+		} else if isUnread {
+			m.noteUnverified(keeper, excluded, contents)
 		}
 	}
 	clear(p.shown)
@@ -135,6 +150,26 @@ func (p *Publisher) takeMissed(state leadership.State, contents Contents) map[st
 		commit[MissedKey] = record
 	}
 	return commit
+}
+
+// noteUnverified keeps a keeper's word. One certificate can register any number of nodes, so among
+// many claims it is added to that of a namesake. A thief can thus neither fill the log, nor crowd
+// out another name.
+func (m Missed) noteUnverified(keeper uint64, said Excluded, contents Contents) {
+	self, _ := contents.node(keeper)
+	ids := slices.Sorted(maps.Keys(m.Unverified))
+	i := slices.IndexFunc(ids, func(id uint64) bool {
+		other, _ := contents.node(id)
+		return other.Holder == self.Holder
+	})
+	if i >= 0 && len(ids) >= 2*maxKeepers {
+		keeper = ids[i]
+		said.Revoked = append(said.Revoked, m.Unverified[keeper].Revoked...)
+		slices.Sort(said.Revoked)
+		said.Revoked = slices.Compact(said.Revoked)
+		said.Removed = sortedSet(append(said.Removed, m.Unverified[keeper].Removed...))
+	}
+	m.Unverified[keeper] = said.bounded()
 }
 
 // reviewUnverified drops what the log has by now, and the word of keepers that are gone. Of the

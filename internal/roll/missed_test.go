@@ -70,6 +70,7 @@ func TestWhoseWordALeaderTakesForAMissedRoll(t *testing.T) {
 		"one name":      {showing: upTo(3), unread: upTo(3), shareAName: true, unverified: 3},
 		"newer, signed": {showing: []uint64{2}, unread: upTo(1), isSigned: true, isTaken: true},
 		"newer keepers": {showing: []uint64{2, 3}, unread: upTo(1), isTaken: true},
+		"newer, unused": {showing: []uint64{20}, unread: upTo(1), isSigned: true, isTaken: true},
 		"heard before":  {showing: upTo(3)},
 	} {
 		l := newRestoredLeader(20)
@@ -104,5 +105,42 @@ func TestWhoseWordALeaderTakesForAMissedRoll(t *testing.T) {
 			len(m.Unverified) != c.unverified || len(m.Unread) > 0 {
 			t.Errorf("%s: revoked is %v, and the log has %+v", name, isRevoked, m)
 		}
+	}
+}
+
+// Nodes of one name make many claims, and two of other names then tell of a true revocation.
+func TestManyClaimsCrowdOutNoOther(t *testing.T) {
+	const nodes = 2*maxKeepers + 6
+	l := newRestoredLeader(nodes)
+	found := Roll{Version: beforeAnyRoll, Keepers: upTo(nodes), Former: upTo(nodes)}
+	l.state.Records = WithUnread(l.state.Records, found, upTo(nodes))
+	l.contents.Records = l.state.Records
+	missed := Roll{
+		Version:    Version{Fence: leadership.Fence{Generation: 1, Term: 9}},
+		Exclusions: Exclusions{Digest: "later"},
+	}
+	for _, id := range upTo(nodes) {
+		*l.held[id] = Holding{}.With(missed)
+	}
+	l.contents.Nodes[nodes-2].Holder = "honest"
+	l.contents.Nodes[nodes-1].Holder = "honest too"
+	l.show = func(call Call, reply *Answer) {
+		entry := fmt.Sprint("revoked/", call.Node.ID)
+		if call.Node.Holder != "" {
+			entry = "revoked/thief"
+		}
+		reply.Records = map[string][]byte{entry: []byte("{}")}
+	}
+	l.run(3 * time.Second)
+	if l.state.Records["revoked/thief"] == nil {
+		t.Error("the revocation is lost")
+	}
+	unverified := MissedFrom(l.state.Records[MissedKey]).Unverified
+	claims := 0
+	for _, said := range unverified {
+		claims += len(said.Revoked)
+	}
+	if len(unverified) > 2*maxKeepers || claims != nodes-2 {
+		t.Errorf("the log has %d claims, of %d keepers", claims, len(unverified))
 	}
 }

@@ -207,7 +207,11 @@ func (p *Publisher) renew(
 		p.publishedBy = 0
 		return ledger.publishing(next, state), nil
 	}
-	unread := MissedFrom(state.Records[MissedKey]).returned(contents)
+	missed := MissedFrom(state.Records[MissedKey])
+	unread := missed.returned(contents)
+	if missed.Since != (Version{}) || ledger.Latest.FloorWasGuessed {
+		unread = append(unread, p.unasked(now, contents)...)
+	}
 	return nil, p.calls(now, contents, ledger, isOwn, unread)
 }
 

@@ -75,6 +75,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## `recover` and `restore`
 
+- [missed-roll-in-large-cluster](missed-roll-in-large-cluster.md): after a restore in a large cluster, a removal or revocation could stay forgotten.
 - [recovery-deletes-by-older-rules](recovery-deletes-by-older-rules.md): a restore deleted replicas and versions that a lost rule, lifetime or hold had protected.
 - [backup-overwrites-device](backup-overwrites-device.md): `backup` overwrote a disk without asking.
 - [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.
