@@ -13,6 +13,7 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 	upgraded := tests{"./internal/placement", "TestAnUpgradedClusterKeepsOldVersions"}
 	stock := tests{"./internal/placement", "TestTheSafePointStaysBesideANode"}
 	joins := tests{"./internal/placement", "TestAStockNodeThatJoins"}
+	held := tests{"./internal/placement", "TestNothingIsDeletedUntil"}
 	collector := tests{"./internal/store/collector", "Test"}
 	blocks := tests{"./internal/store/mvcc", "TestRowsAtRest"}
 	frontend := tests{"./internal/tso/frontend", "TestMembersDoNotKeepEachOthersHolds"}
@@ -47,6 +48,13 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 			"hasStockNodes || err != nil", "hasStockNodes && err != nil", "a stock node may"},
 		"a stock node that joins is told the safe point": {joins, leader,
 			"safePoint <= record.MovedTo", "safePoint < record.MovedTo", "a stock node may"},
+		"a lost hold is passed": {held, "internal/placement/safepoint.go",
+			"if p.mayLackHolds {", "if false {", "deletions do not wait"},
+		"nodes collect while deletions are held": {held, "internal/placement/clearance.go",
+			"if points.mayLackHolds {", "if false {", "is told to collect"},
+		"a hold is confirmed before the roll has it": {
+			tests{"./internal/placement", "TestAHoldOrALife"}, "internal/placement/deletions.go",
+			"AfterCommit(l.AwaitRoll(ctx))", "nil", "unnoticed"},
 		"members echo holds": {frontend, "internal/tso/frontend/holds.go",
 			"if fromFollowerToLeader {", "if true {", "has not lapsed"},
 		"an attempt to resolve clears a range": {collector, locks,
