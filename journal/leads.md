@@ -282,7 +282,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 | 128 transactions of 4,000 keys at once all timed out. | Seen on three crowded cores, at 92fad4cc too. |
 | A shielded gateway that reached only one follower had no route for about 20 s. | Seen twice. |
 | Above about 7,000 gateways, Check frames come less often than the shortest lifetime, so holds might lapse. | Read. |
-| A `restore` that is interrupted during its survey advises naming running nodes in `--switched-off`. | Seen twice. |
 | After a restore just after `node remove`, every range waited for a dead node that had newly joined. | Seen once. |
 | `raw convert` after a partial `raw drop` revives keys that the application has deleted. | Read. |
 | An unproven leader's `status` ends with "no member leads". | Seen. |

@@ -68,6 +68,9 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		nodes := append(registry.NodeAddrs(backup.Records), c.Stores...)
 		dial.AwaitLookups(ctx, slices.Concat(members, nodes))
 		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
+		if ctx.Err() != nil {
+			return recovery.Plan{}, ctx.Err() // Those that have not answered yet may be running.
+		}
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err == nil && !c.AcceptSlowClocks {
 			err = answers.CheckClocks(plan)

@@ -298,6 +298,14 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 	return changed, nil
 }
 
+// WithoutSilences returns a copy of the records for a generation that begins from an old state. A
+// node that was silent then may have been heard until a moment ago.
+func WithoutSilences(records map[string][]byte) map[string][]byte {
+	changed := maps.Clone(records)
+	delete(changed, silencesKey)
+	return changed
+}
+
 // KnowsRebuild says whether a roll's records know of a rebuild, or that is older than the roll.
 func KnowsRebuild(records map[string][]byte, r roll.Roll, ballot uint64) bool {
 	return ballot <= knownRebuild(records, r.SinceID)

@@ -265,6 +265,9 @@ func (s Survey) plan(
 	if !s.keepsProtections(state, call) {
 		state.Records = placement.WithDeletionsHeld(state.Records)
 	}
+	if s.isRestore || !call.hasRoll() || isBeyond(call.newest, state) {
+		state.Records = placement.WithoutSilences(state.Records)
+	}
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
 	if !call.IsConclusive {

@@ -20,3 +20,13 @@ func TestAPlanOutranksThePurgesThatItsLogLacks(t *testing.T) {
 		t.Errorf("generation %d begins with the purge %+v: %v", p.Generation, purge, err)
 	}
 }
+
+func TestARestoreRevivesNoSilence(t *testing.T) {
+	const key = "placement/silences"
+	old := backup
+	old.Records = map[string][]byte{key: []byte(`{"3":30000000000}`)}
+	p, err := newKeepers(t).Restoration(old, members, now)
+	if err != nil || p.State.Records[key] != nil {
+		t.Errorf("the new generation begins with the silences %s (%v)", p.State.Records[key], err)
+	}
+}

@@ -75,7 +75,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## `recover` and `restore`
 
-- [missed-roll-in-large-cluster](missed-roll-in-large-cluster.md): after a restore in a large cluster, a removal or revocation could stay forgotten.
+- [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
+- [restore-revives-silence](restore-revives-silence.md): a restore brought back a silence that had ended, so `node remove` gave up a node that was away for 3 s.
+- [newer-keeper-never-asked](newer-keeper-never-asked.md): after a restore in a large cluster, a removal or revocation could stay forgotten.
 - [recovery-deletes-by-older-rules](recovery-deletes-by-older-rules.md): a restore deleted replicas and versions that a lost rule, lifetime or hold had protected.
 - [backup-overwrites-device](backup-overwrites-device.md): `backup` overwrote a disk without asking.
 - [bans-pending](bans-pending.md): after a restore, a healthy node can stay unaccounted for.

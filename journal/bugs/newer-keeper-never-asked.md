@@ -1,8 +1,8 @@
-# missed-roll-in-large-cluster: after a restore in a large cluster, a removal or revocation could stay forgotten
+# newer-keeper-never-asked: after a restore in a large cluster, a removal or revocation could stay forgotten
 
 **Status:** fixed.
 
-**Found by** an independent reading of [an earlier fix](restore-ignores-newer-keepers-removal.md), by a model. Both cases were reproduced in the roll's unit tests.
+**Found by** an independent reading of [an earlier fix](restore-ignores-newer-keepers-removal.md), by a model. A second check, by a model, showed the first case on 19 real nodes, in 2 of 2 runs.
 
 **How it showed.** After a restore that heard too few keepers, a node that had since become a keeper was never asked for its roll, unless the new generation chose it too. And once 30 keepers had unverified claims, the next one's were dropped without a word.
 
