@@ -144,7 +144,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 		}
 		delete(racks, "")
 		c.Racks = len(racks)
-		c.Zones = countZones(v.Nodes(), nodes)
+		c.Zones = countZones(p, v.Nodes(), nodes)
 		c.Unlabelled = unlabelledAmong(v.Nodes())
 		return nil
 	})

@@ -52,10 +52,11 @@ type Zone struct {
 }
 
 // countZones lists the storage nodes' zones by name, with all but NeededBy.
-func countZones(all []*rangemap.Node, nodes availability.Nodes) (zones []ZoneCensus) {
+func countZones(
+	p *planner.Planner, all []*rangemap.Node, nodes availability.Nodes,
+) (zones []ZoneCensus) {
 	byName := map[string]*ZoneCensus{}
-	// As in the planner, the silence of a node that is leaving, or holds nothing, does not count.
-	excused := map[string]int{}
+	isSilent := func(id rangemap.NodeID) bool { return availability.IsAway(nodes[id].State) }
 	for _, n := range all {
 		name := n.Labels["zone"]
 		if name == "" || n.State == rangemap.Removed {
@@ -67,19 +68,15 @@ func countZones(all []*rangemap.Node, nodes availability.Nodes) (zones []ZoneCen
 		z := byName[name]
 		z.Nodes++
 		z.Replicas += n.Totals.Replicas
-		if !availability.IsAway(nodes[n.ID].State) {
+		if !isSilent(n.ID) {
 			z.Leaders += n.Totals.Leaders
 			continue
 		}
 		z.SilentNodes++
-		if n.Lost || n.State != rangemap.Serving || n.Totals.Replicas == 0 {
-			excused[name]++
-		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		z := byName[name]
-		z.Silent = len(byName) > 1 &&
-			planner.IsSilentZone(z.SilentNodes-excused[name], z.Nodes-excused[name])
+		z.Silent = p.IsSilentZone(name, isSilent)
 		zones = append(zones, *z)
 	}
 	return zones

@@ -54,8 +54,12 @@ type NodeHandoff struct {
 	Silence    time.Duration   `json:"silence_ns,omitempty"`
 	HotFor     time.Duration   `json:"hot_for_ns,omitempty"`
 	BackoffFor time.Duration   `json:"shunned_for_ns,omitempty"`
-	// ReturnedAgo has the times since it last came back from silence, the earlier one first.
+	// BackFor is the time since it last came back from any silence.
+	BackFor time.Duration `json:"back_for_ns,omitempty"`
+	// These have the times since it came back from unplanned silences and from crashes, the
+	// earliest first.
 	ReturnedAgo []time.Duration `json:"returned_ago_ns,omitempty"`
+	CrashedAgo  []time.Duration `json:"crashed_ago_ns,omitempty"`
 	Throttle    ThrottleHandoff `json:"throttle,omitzero"`
 	DrainingFor time.Duration   `json:"draining_for_ns,omitempty"`
 	// These are how much longer the copies that it sent late, and received late, count against it.
@@ -167,10 +171,14 @@ func (p *Planner) handOverNode(n *node) NodeHandoff {
 	if n.hotSince != 0 {
 		h.HotFor = p.now - n.hotSince
 	}
-	for _, at := range n.returnedAt {
-		if at != longAgo {
-			h.ReturnedAgo = append(h.ReturnedAgo, p.now-at)
-		}
+	if n.returnedAt != longAgo {
+		h.BackFor = p.now - n.returnedAt
+	}
+	for _, at := range n.failures.outages {
+		h.ReturnedAgo = append(h.ReturnedAgo, p.now-at)
+	}
+	for _, at := range n.failures.crashes {
+		h.CrashedAgo = append(h.CrashedAgo, p.now-at)
 	}
 	return h
 }
@@ -256,7 +264,14 @@ func (p *Planner) inheritNode(n *node, h NodeHandoff, madeAt time.Duration) {
 		n.hotSince = madeAt - h.HotFor
 	}
 	for _, ago := range h.ReturnedAgo {
-		n.noteReturn(madeAt - ago)
+		n.returnedAt = madeAt - ago
+		n.failures.noteOutage(madeAt - ago)
+	}
+	if h.BackFor > 0 {
+		n.returnedAt = madeAt - h.BackFor
+	}
+	for _, ago := range h.CrashedAgo {
+		n.failures.noteCrash(madeAt - ago)
 	}
 	// The consensus log has the same silence, but rounded down by up to 10 s.
 	if heard := madeAt - h.Silence; h.Silence > 0 && heard < n.HeardAt {

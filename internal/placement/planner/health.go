@@ -27,8 +27,11 @@ type health struct {
 	overdue bool
 	// isUnanswering is from Planner.SetUnanswering.
 	isUnanswering bool
-	// returnedAt has the last two times at which the node stopped being Silent, the later one last.
-	returnedAt [2]time.Duration
+	// returnedAt is when the node last stopped being Silent.
+	returnedAt time.Duration
+	// isSilencePlanned says that the node has been in maintenance during its present silence.
+	isSilencePlanned bool
+	failures         failures
 	// leftAt is when the node was last heard before it was last Silent.
 	leftAt time.Duration
 	// lastHeartbeatAt is the time of the latest heartbeat that a survey has seen, and
@@ -40,8 +43,8 @@ type health struct {
 	backoffUntil time.Duration
 }
 
-func newHealth() health {
-	return health{trouble: Unheard, returnedAt: [2]time.Duration{longAgo, longAgo}}
+func newHealth(n *rangemap.Node) health {
+	return health{trouble: Unheard, returnedAt: longAgo, failures: failures{crashCount: n.Crashes}}
 }
 
 // update judges a node by its record and its latest heartbeat.
@@ -50,8 +53,13 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 	// it must also be silent for the whole threshold in this term.
 	silent := now-max(n.HeardAt, termStart) >= min(maxSilence, repairWait/2)
 	if h.trouble == Silent && !silent {
-		h.noteReturn(now)
+		h.returnedAt = now
+		if !h.isSilencePlanned {
+			h.failures.noteOutage(now)
+		}
 	}
+	h.isSilencePlanned = silent && (h.isSilencePlanned || n.Maintenance)
+	h.failures.countCrashes(n.Crashes, now)
 	if n.Fresh && n.HeardAt != h.lastHeartbeatAt {
 		h.heartbeatInterval = n.HeardAt - h.lastHeartbeatAt
 		h.lastHeartbeatAt = n.HeardAt
@@ -84,14 +92,10 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 }
 
 func (h *health) troubleBesideSlowness(now, repairWait time.Duration) Cause {
-	if returnedTwiceLately := now-h.returnedAt[0] < 2*repairWait; returnedTwiceLately {
+	if h.failures.areFrequent(now, repairWait) {
 		return Flapping
 	}
 	return ""
-}
-
-func (h *health) noteReturn(at time.Duration) {
-	h.returnedAt = [2]time.Duration{h.returnedAt[1], at}
 }
 
 // fit says whether the node may take replicas and lead ranges.

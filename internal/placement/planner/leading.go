@@ -47,6 +47,8 @@ const (
 	sickButListed
 	fitButBarred
 	unfitToLead
+	// outOfReach is for a node that gateways cannot reach, or soon will not.
+	outOfReach
 )
 
 func (r *rule) standingOf(n *node) standing {
@@ -57,6 +59,8 @@ func (r *rule) standingOf(n *node) standing {
 		return fitToLead
 	case n.sick() && len(r.LeaderZones) > 0 && !r.bars(n):
 		return sickButListed
+	case n.Maintenance || n.isUnanswering:
+		return outOfReach
 	}
 	return unfitToLead
 }
@@ -106,7 +110,7 @@ func (p *Planner) leaderNeed(r *rangemap.Range, rule *rule) need {
 // untilSettled is how much longer a node that has returned gets no leaders for its rank alone. It
 // is busy catching up, and what took it away may not be over.
 func (p *Planner) untilSettled(n *node) time.Duration {
-	return n.returnedAt[1] + min(p.policy.Settings.RepairWait/10, longestSettling) - p.now
+	return n.returnedAt + min(p.policy.Settings.RepairWait/10, longestSettling) - p.now
 }
 
 // ranksAllow says whether the rule and the links let balance or heat pass the lead to a node.

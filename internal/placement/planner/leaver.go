@@ -55,7 +55,7 @@ func (p *Planner) votersBut(r *rangemap.Range, a, b rangemap.NodeID) []*node {
 // isExcused says that a voter keeps its place while it is away, for however long.
 func (p *Planner) isExcused(r *rangemap.Range, voter rangemap.Replica) bool {
 	n := p.node(voter.Node)
-	return (n.Maintenance && n.wanted()) || (p.isMissed(r, voter) && p.awaitsZone(r, n))
+	return (n.Maintenance || p.isMissed(r, voter)) && p.absenceOf(r, voter).keepsPlace()
 }
 
 // dueForRepair lists the voters that have been away for long enough to be replaced.

@@ -99,13 +99,14 @@ func TestRemovedRulesOfSlicesAreCaught(t *testing.T) {
 
 func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 	for _, c := range []struct{ name, file, old, new, test, harm string }{
-		{"wait for a zone", "zone.go", "n.zone.silent && n.wanted()", "false",
+		{"wait for a zone", "absence.go", "case n.zone.silent &&", "case false &&",
 			"TestASilentZoneIsWaitedFor", "needlessly"},
 		{"wait after the return", "repair.go", "if !n.zone.silent {", "if false {",
 			"TestAZoneHasTimeToComeBack", "needlessly"},
 		{"handoff of that wait", "handoff.go", "p.inheritZones(h.SinceZoneSilent, madeAt)", "",
 			"TestAZoneHasTimeToComeBack", "needlessly"},
-		{"unheard is not silent", "zone.go", "z.silent && IsSilentZone(z.longMissing, z.nodes)",
+		{"unheard is not silent", "absence.go",
+			"z.silent && t.isSilentZone(z, isLongMissing, repairWait)",
 			"z.silent", "TestFailoversDoNotPassForTheSilenceOfZones", "not repaired"},
 		{"ranges at risk", "zone.go", "len(slowSince) <= c.spare()", "true",
 			"TestBesideASilentZoneOnlyRangesAtRisk", "were at risk"},
@@ -113,7 +114,7 @@ func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 			"TestBesideASilentZoneOnlyRangesAtRisk", "needlessly"},
 		{"the zone keeps its place", "leaver.go", " || p.isExcused(r, voter) {",
 			" {", "TestBesideASilentZoneNodesAreDrained", "lost its share"},
-		{"heat in an outage", "zone.go", "t == nil || t.need.hold.Cause != ZoneSilent", "true",
+		{"heat in an outage", "zone.go", "t == nil || !t.need.hold.Cause.keepsPlace()", "true",
 			"TestBesideASilentZoneHotNodesAreCooled", "busiest node"},
 		{"counts in the penalty", "zonecounts.go",
 			"penalty -= pairPenalty[0] * n.countInZone(others)", "",

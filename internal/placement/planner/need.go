@@ -79,7 +79,7 @@ func (p *Planner) diagnose(
 	case c.voters < rule.Replicas:
 		return p.fromFastSender(r, wants(AddLearner, Reason{Cause: TooFewReplicas}, 0, 0))
 	case repair.exists():
-		if eviction := p.evictionNeed(r, rule); eviction.exists() && p.awaitsOnlyZones(r) {
+		if eviction := p.evictionNeed(r, rule); eviction.exists() && p.allAwayKeepPlaces(r) {
 			return eviction
 		}
 		return repair.recheckedFor(lead)

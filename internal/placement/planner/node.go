@@ -3,7 +3,6 @@ package planner
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -17,6 +16,8 @@ type node struct {
 	troubleSince time.Duration
 	// surveyedState is the node's State at the last survey, by which a change is noticed.
 	surveyedState rangemap.State
+	// surveyedMaintenance is the same for its Maintenance, which a worse trouble hides.
+	surveyedMaintenance bool
 	// surveyedLabels is the same for its Labels. All of them matter, since a rule may name any.
 	surveyedLabels map[string]string
 	// drainingSince is when the node's drain began. It is longAgo if that was before this term and
@@ -71,7 +72,7 @@ type node struct {
 func newNode(known *rangemap.Node) *node {
 	return &node{
 		Node:          known,
-		health:        newHealth(),
+		health:        newHealth(known),
 		surveyedState: known.State,
 		drainingSince: longAgo,
 		mayHideOut:    true,
@@ -85,11 +86,8 @@ func newNode(known *rangemap.Node) *node {
 // wanted says whether the node is meant to keep its replicas, whether or not it is up now.
 func (n *node) wanted() bool { return n.State == rangemap.Serving && !n.Lost }
 
-// isSilenceExpected is true of a node that is gone, and is leaving or holds nothing. Its silence
-// says nothing about the network.
-func (n *node) isSilenceExpected() bool {
-	return n.gone() && (!n.wanted() || n.Totals.Replicas == 0)
-}
+// isNeeded is false for a node that is leaving, or that holds nothing.
+func (n *node) isNeeded() bool { return n.wanted() && n.Totals.Replicas > 0 }
 
 // A rack is the nodes that share a zone label and a rack label. A node without one is alone in its
 // own.
@@ -99,10 +97,7 @@ type rack struct {
 	silent bool
 	// silentSince is when the node was last heard that made it so.
 	silentSince time.Duration
-	// nodes counts its nodes. missing has the time at which each was last heard that is Silent or
-	// Unheard.
-	nodes   int
-	missing []time.Duration
+	nodes       []*node
 }
 
 // nodeTable has all storage nodes and their racks, and notices when many fall silent together.
@@ -165,8 +160,7 @@ func (t *nodeTable) survey(ranges *rangemap.Map, now, repairWait time.Duration) 
 		changed = t.surveyNode(n, now, ranges.TermStart(), repairWait) || changed
 	}
 	changed = t.findStandIns() || changed
-	changed = t.findSilentZones(now) || changed
-	return t.countSilence(now) || changed
+	return t.findOutages(now, repairWait) || changed
 }
 
 // findManySlow is true of over two fifths of the nodes that are heard, which is more than one zone
@@ -222,9 +216,11 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 	}
 	// A node's first heartbeat of the term changes nothing for its ranges, if all is well.
 	firstHeartbeat := oldTrouble == Unheard && n.fit()
-	if relabelled || n.surveyedState != n.State || (troubleChanged && !firstHeartbeat) {
+	intentChanged := n.surveyedState != n.State || n.surveyedMaintenance != n.Maintenance
+	if relabelled || intentChanged || (troubleChanged && !firstHeartbeat) {
 		n.mayBreakRules = n.mayBreakRules || relabelled || n.State == rangemap.Draining
 		n.surveyedState = n.State
+		n.surveyedMaintenance = n.Maintenance
 		n.unreviewed = n.Totals.Replicas
 		n.sharesReview = false
 		return true
@@ -245,43 +241,6 @@ func (t *nodeTable) locate(n *node) {
 	n.domains = n.path.domains()
 	n.rack = t.racks[name]
 	n.zone = t.zoneNamed(n.Labels["zone"])
-}
-
-// countSilence works out which racks are silent, and whether the cluster is mostly silent. It
-// reports whether any rack has changed.
-func (t *nodeTable) countSilence(now time.Duration) (changed bool) {
-	for _, r := range t.racks {
-		r.nodes = 0
-		r.missing = r.missing[:0]
-	}
-	var nodes, silent int
-	for _, n := range t.all {
-		if n.isSilenceExpected() {
-			continue
-		}
-		nodes++
-		n.rack.nodes++
-		if n.trouble == Silent {
-			silent++
-		}
-		if n.trouble == Silent || n.trouble == Unheard {
-			n.rack.missing = append(n.rack.missing, n.HeardAt)
-		}
-	}
-	for _, r := range t.racks {
-		was := r.silent
-		r.silent = r.nodes > 1 && 2*len(r.missing) > r.nodes
-		if r.silent {
-			slices.Sort(r.missing)
-			r.silentSince = r.missing[r.nodes/2]
-		}
-		changed = changed || r.silent != was
-	}
-	if t.mostlySilent {
-		t.mostlySilentUntil = now
-	}
-	t.mostlySilent = 2*silent > nodes
-	return changed
 }
 
 // reviewAllRanges has every range reviewed in the coming rounds.

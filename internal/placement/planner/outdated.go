@@ -27,6 +27,6 @@ func (p *Planner) UseLinks(hears func(node, peer rangemap.NodeID) bool) { p.hear
 // mayBeBack says whether a report that calls a replica on n down is probably out of date.
 func (p *Planner) mayBeBack(r *rangemap.Range, n *node, sinceReport time.Duration) bool {
 	isHeard := p.hears != nil && n.Fresh && !n.gone() && p.hears(r.Leader, n.ID)
-	hasReturnedSince := n.returnedAt[1] > p.now-sinceReport
+	hasReturnedSince := n.returnedAt > p.now-sinceReport
 	return isHeard && n.wanted() && (hasReturnedSince || p.now < p.reportsLagUntil)
 }

@@ -218,7 +218,7 @@ func (p *Planner) survey() {
 
 func (p *Planner) surveyNodes() {
 	p.surveyedLabels = p.labelsDigest()
-	if p.nodes.survey(p.ranges, p.now, p.policy.Settings.RepairWait) {
+	if p.nodes.survey(p.ranges, p.now, p.repairWait()) {
 		// A range that was on hold may have a target now, or may no longer need one.
 		p.surveyRules()
 		p.tasks.wakeParked(p.now)

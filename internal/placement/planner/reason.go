@@ -137,7 +137,7 @@ var wording = map[Cause]string{
 	Overdue:        "node {node} has missed its last reports",
 	Silent:         "node {node} has been silent for {time}",
 	Slow:           "node {node} is slow",
-	Flapping:       "node {node} keeps falling silent",
+	Flapping:       "node {node} keeps falling silent or crashing",
 	InMaintenance:  "node {node} is in maintenance",
 	Lost:           "the data of node {node} is taken to be gone",
 	Removed:        "node {node} has been removed",

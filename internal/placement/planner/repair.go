@@ -25,6 +25,9 @@ const rackShowsAfter = 3 * time.Second
 // leads can be neither seen nor moved.
 const unreachableWaits = 10
 
+// longestWait is ten years. An operator who means "never" may set more, which would overflow.
+const longestWait = 10 * 365 * 24 * time.Hour
+
 // repairNeed returns a copy that replaces a replica which has been away for long enough. If none
 // has, it returns a hold that lasts until the first of them will have.
 func (p *Planner) repairNeed(
@@ -50,8 +53,8 @@ func (p *Planner) repairNeed(
 		if n.gone() || !n.Fresh {
 			away = max(away, p.now-n.HeardAt)
 		}
-		leaderHearsIt := !replica.Down() && p.node(r.Leader).Stats.DetectsDownReplicas
-		if p.awaitsZone(r, n) {
+		absence := p.absenceOf(r, replica)
+		if absence == ZoneSilent {
 			zoned := p.zoneNeed(n, away, survivors, c)
 			if zoned.Kind != "" {
 				return zoned
@@ -59,14 +62,14 @@ func (p *Planner) repairNeed(
 			if !soonest.exists() || zoned.retry < soonest.retry {
 				soonest = zoned
 			}
-			if !leaderHearsIt {
+			if !p.leaderHears(r, replica) {
 				longestAway = max(longestAway, min(away, p.now-p.nodes.mostlySilentUntil))
 			}
 			continue
 		}
 		holdsUpDrain := p.holdsUpDrain(replica, survivors)
 		atRisk := hasSlowSurvivor || holdsUpDrain
-		wait, why := p.repairWaitFor(n, atRisk, leaderHearsIt)
+		wait, why := p.repairWaitFor(absence, atRisk)
 		if holdsUpDrain {
 			wait = min(wait, rackShowsAfter)
 			// The range's leader may count from before the node's last heartbeat. The wait would
@@ -127,8 +130,8 @@ func (p *Planner) isOutwaited(replica rangemap.Replica) bool {
 func (p *Planner) returnFromOutage(n *node, survivors []*node) time.Duration {
 	at := longAgo
 	for _, s := range survivors {
-		if s.leftAt < n.HeardAt+p.policy.Settings.RepairWait {
-			at = max(at, s.returnedAt[1])
+		if s.leftAt < n.HeardAt+p.repairWait() {
+			at = max(at, s.returnedAt)
 		}
 	}
 	return at
@@ -140,34 +143,40 @@ func (p *Planner) isLongSilent(n *node) bool {
 }
 
 func (p *Planner) untilLongSilent(n *node) time.Duration {
-	return n.HeardAt + max(p.policy.Settings.RackWait, p.policy.Settings.RepairWait) - p.now
+	return n.HeardAt + p.rackWait() - p.now
 }
 
-// repairWaitFor returns how long a replica on n may be away before it is replaced, and the reason
-// to show meanwhile. With InMaintenance the wait has no end. leaderHearsIt means that the range's
-// leader still hears the node, which has therefore lost only its way to the coordinator.
-func (p *Planner) repairWaitFor(n *node, atRisk, leaderHearsIt bool) (time.Duration, Cause) {
-	s := &p.policy.Settings
+// repairWait and rackWait are the settings, as the planner reckons with them.
+func (p *Planner) repairWait() time.Duration {
+	return min(p.policy.Settings.RepairWait, longestWait)
+}
+
+func (p *Planner) rackWait() time.Duration {
+	return max(min(p.policy.Settings.RackWait, longestWait), p.repairWait())
+}
+
+// repairWaitFor returns how long an absence may last before the replica is replaced, and the reason
+// to show meanwhile. With InMaintenance the wait has no end.
+func (p *Planner) repairWaitFor(absence Cause, atRisk bool) (time.Duration, Cause) {
 	switch {
-	case !n.wanted():
+	case absence == ReplicaLost:
 		return 0, MayReturn
-	case n.Maintenance:
+	case absence == InMaintenance:
 		return 0, InMaintenance
-	case leaderHearsIt:
-		return max(s.RackWait, unreachableWaits*s.RepairWait), Unreachable
+	case absence == Unreachable:
+		return max(p.rackWait(), unreachableWaits*p.repairWait()), Unreachable
 	case atRisk:
-		return s.RepairWait / 10, MayReturn
-	case n.rack.silent && n.rack.silentSince < n.HeardAt+s.RepairWait:
-		// A node whose repair was due before its rack fell silent did not go with the rack.
-		return max(s.RackWait, s.RepairWait), RackSilent
+		return p.repairWait() / 10, MayReturn
+	case absence == RackSilent:
+		return p.rackWait(), RackSilent
 	}
-	return s.RepairWait, MayReturn
+	return p.repairWait(), MayReturn
 }
 
-// holdsUpDrain says whether a replica's node was already down, and not together with its rack, when
-// the operator began to drain one of the survivors. The operator then wants the drain to go on
-// without that node. A node that goes down later, or with its rack, or that the range's leader
-// still hears, is waited for as if there were no drain.
+// holdsUpDrain says whether a replica's node was already down, and alone, when the operator began
+// to drain one of the survivors. The operator then wants the drain to go on without that node. A
+// node that goes down later, or with its rack or zone, or that the range's leader still hears, is
+// waited for as if there were no drain.
 func (p *Planner) holdsUpDrain(replica rangemap.Replica, survivors []*node) bool {
 	n := p.node(replica.Node)
 	begunSince := func(s *node) bool {
@@ -179,20 +188,13 @@ func (p *Planner) holdsUpDrain(replica rangemap.Replica, survivors []*node) bool
 	if p.now-n.HeardAt < rackShowsAfter {
 		return true
 	}
-	mates := 0
-	missing := 0
-	for _, mate := range p.nodes.all {
-		if mate.rack != n.rack || !mate.wanted() {
-			continue
-		}
-		mates++
-		// The nodes of a rack do not all come back in the same second.
-		wasSilentToo := mate.trouble == Silent || mate.returnedAt[1] > n.HeardAt
-		if wasSilentToo || mate.overdue || mate.HeardAt < n.HeardAt+rackShowsAfter/2 {
-			missing++
-		}
+	// Its mates may not count as Silent yet, and do not all come back in the same second.
+	wentToo := func(mate *node) bool {
+		wasSilentToo := mate.trouble == Silent || mate.returnedAt > n.HeardAt
+		return wasSilentToo || mate.overdue || mate.HeardAt < n.HeardAt+rackShowsAfter/2
 	}
-	return mates <= 1 || 2*missing <= mates
+	return !attendanceOf(n.rack.nodes, wentToo, p.repairWait()).isSilentRack() &&
+		!p.nodes.isSilentZone(n.zone, wentToo, p.repairWait())
 }
 
 // flappingNeed is for a range whose majority depends on a flapping node, because another replica

@@ -24,16 +24,13 @@ const zoneRecheckAfter = time.Hour
 // A zoneState is about the nodes that share a zone label. Those that have none share one too, which
 // is never silent.
 type zoneState struct {
-	name zone.Name
-	// silent means that the zone has several nodes, that over two thirds of them are missing, and
-	// that there is another zone. Less than that may be one large rack, which is repaired.
+	name  zone.Name
+	nodes []*node
+	// silent means that the zone as a whole is away. See absence.go.
 	silent bool
 	// silentUntil is when that was last so. The waits of the zone's nodes start again from there,
 	// because they do not all come back in the same minute.
 	silentUntil time.Duration
-	// nodes counts its nodes, and missing those that are Silent or Unheard. longMissing leaves out
-	// those that merely have yet to find a new leader.
-	nodes, missing, longMissing int
 }
 
 func (t *nodeTable) zoneNamed(name string) *zoneState {
@@ -41,61 +38,6 @@ func (t *nodeTable) zoneNamed(name string) *zoneState {
 		t.zones[name] = &zoneState{name: zone.Name(name), silentUntil: longAgo}
 	}
 	return t.zones[name]
-}
-
-// IsSilentZone says whether a zone with so many nodes counts as silent, if there is another zone.
-func IsSilentZone(missing, nodes int) bool { return nodes > 1 && 3*missing > 2*nodes }
-
-// findSilentZones reports whether any zone has changed.
-func (t *nodeTable) findSilentZones(now time.Duration) (changed bool) {
-	for _, z := range t.zones {
-		*z = zoneState{name: z.name, silent: z.silent, silentUntil: z.silentUntil}
-	}
-	inUse := 0
-	for _, n := range t.all {
-		if n.isSilenceExpected() || n.Labels["zone"] == "" {
-			continue
-		}
-		if n.zone.nodes == 0 {
-			inUse++
-		}
-		n.zone.nodes++
-		if n.trouble == Silent || n.trouble == Unheard {
-			n.zone.missing++
-		}
-		if n.trouble == Silent || (n.trouble == Unheard && now-n.HeardAt >= maxSilence) {
-			n.zone.longMissing++
-		}
-	}
-	for _, z := range t.zones {
-		was := z.silent
-		z.silent = inUse > 1 && IsSilentZone(z.missing, z.nodes)
-		if z.silent && IsSilentZone(z.longMissing, z.nodes) {
-			z.silentUntil = now
-		}
-		changed = changed || z.silent != was
-	}
-	return changed
-}
-
-// awaitsZone says whether a range's replica on n, which is away, falls under its zone's wait. An
-// operator ends that by removing the node, or with a rule that excludes it.
-func (p *Planner) awaitsZone(r *rangemap.Range, n *node) bool {
-	return n.zone.silent && n.wanted() && !n.Maintenance && p.rules.at(r.Start).allows(n)
-}
-
-// awaitsOnlyZones says that a range has a voter away, and that all such voters await their zones.
-func (p *Planner) awaitsOnlyZones(r *rangemap.Range) (awaits bool) {
-	for _, replica := range r.Replicas {
-		if replica.Learner || !p.away(replica) {
-			continue
-		}
-		if !p.awaitsZone(r, p.node(replica.Node)) {
-			return false
-		}
-		awaits = true
-	}
-	return awaits
 }
 
 // zoneNeed is repairNeed for a replica that has awaited its zone for the given time.
@@ -135,16 +77,16 @@ func needsSlowVoterSince(survivors []*node, c voterCounts) (since time.Duration,
 	return slowSince[c.spare()], true
 }
 
-// isSteady is isStable, but is also true of a range that only waits for a zone. Such a range may
-// change its leader for balance or heat, and may leave a full disk.
+// isSteady is isStable, but is also true of a range that only waits for a zone or for
+// maintenance. Such a range may change its leader for balance or heat, and may leave a full disk.
 func (p *Planner) isSteady(r *rangemap.Range) bool {
 	t := p.tasks.of(r.ID)
-	if t == nil || t.need.hold.Cause != ZoneSilent {
+	if t == nil || !t.need.hold.Cause.keepsPlace() {
 		return p.isStable(r)
 	}
 	c := p.countVoters(r)
 	isSound := c.learner == 0 && c.healthy == c.live && c.spare() >= 0
-	return isSound && t.request == nil && p.commandable(r) && p.awaitsOnlyZones(r)
+	return isSound && t.request == nil && p.commandable(r) && p.allAwayKeepPlaces(r)
 }
 
 // handOverZones returns the time since each zone was last silent, if it ever was.

@@ -154,6 +154,8 @@ type Node struct {
 	// HeardAt is when the last heartbeat came. For a node that has not been heard in this term, it
 	// is the start of the term, minus any silence that earlier leaders saw.
 	HeardAt time.Duration `json:"-"`
+	// Crashes counts the calls of NoteCrash.
+	Crashes int `json:"-"`
 	// Confirmed says that the node has sent a digest in this term, and Learners is from that.
 	Confirmed bool      `json:"-"`
 	Learners  []Learner `json:"-"`
@@ -214,6 +216,9 @@ func (m *Map) Heartbeat(id NodeID, stats NodeStats, fresh bool, now time.Duratio
 	}
 	return nil
 }
+
+// NoteCrash records that a node has started again, after an end that was neither clean nor planned.
+func (m *Map) NoteCrash(id NodeID) { m.nodeEntry(id).Crashes++ }
 
 // Backdate lengthens the silence of a node not heard in this term by what earlier leaders saw of
 // it, so that a failover does not start the wait before repair again.

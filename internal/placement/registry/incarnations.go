@@ -65,6 +65,14 @@ func (r Record) mayBeRunning(j Joiner) bool {
 	return rival && mayHaveIncumbent && r.Incarnations.End == 0
 }
 
+// showsCrashSince says whether a new process has followed that of an earlier record, which did not
+// shut down cleanly. Under maintenance, an operator may stop a node in any way.
+func (r Record) showsCrashSince(earlier Record) bool {
+	grant := r.Incarnations.Grant
+	isNext := grant.PreviousRun != 0 && grant.PreviousRun == earlier.Incarnations.Incarnation.Run
+	return isNext && grant.PreviousEnd == 0 && !r.Maintenance
+}
+
 // applyIncarnationClaim updates a node's record for j, which either asks for a new incarnation or
 // presents one that it was granted earlier. It returns an error if j must not run as this node.
 func (t *Table) applyIncarnationClaim(

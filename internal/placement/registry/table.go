@@ -60,6 +60,8 @@ func (t *Table) Put(m *rangemap.Map, record Record) (hasChanged bool) {
 	if node == nil {
 		node = new(Node)
 		t.Nodes[record.ID] = node
+	} else if record.showsCrashSince(node.Record) {
+		m.NoteCrash(record.ID)
 	}
 	// A new incarnation is not listed, and after a power cut every node gets one.
 	node.Record.Incarnations = record.Incarnations
