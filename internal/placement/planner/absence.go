@@ -13,19 +13,29 @@ import (
 // absenceOf says why a replica that is away is so, by the cause for which its range waits.
 // ReplicaLost means that its node is not expected back.
 func (p *Planner) absenceOf(r *rangemap.Range, replica rangemap.Replica) Cause {
-	switch n := p.node(replica.Node); {
-	case !n.wanted():
-		return ReplicaLost
-	case n.Maintenance:
-		return InMaintenance
-	case n.zone.silent && p.rules.at(r.Start).allows(n):
-		// An operator ends this wait by removing the node, or with a rule that excludes it.
-		return ZoneSilent
+	n := p.node(replica.Node)
+	switch cause := n.absenceUnder(p.rules.at(r.Start)); {
+	case cause != MayReturn:
+		return cause
 	case p.leaderHears(r, replica):
 		return Unreachable
 	case n.rack.silent && n.rack.silentSince < n.HeardAt+p.repairWait():
 		// A node whose repair was due before its rack fell silent did not go with the rack.
 		return RackSilent
+	}
+	return MayReturn
+}
+
+// absenceUnder is the part of absenceOf that holds for all of a node's ranges under one rule.
+func (n *node) absenceUnder(r *rule) Cause {
+	switch {
+	case !n.wanted():
+		return ReplicaLost
+	case n.Maintenance:
+		return InMaintenance
+	case n.zone.silent && r.allows(n):
+		// An operator ends this wait by removing the node, or with a rule that excludes it.
+		return ZoneSilent
 	}
 	return MayReturn
 }

@@ -23,7 +23,9 @@ func (p *Planner) CheckPolicy(next Policy) error {
 		return err
 	}
 	p.survey()
-	for _, r := range next.Rules.compile() {
+	rules := next.Rules.compile()
+	isAnyChanged := false
+	for _, r := range rules {
 		unchanged := func(old Rule) bool {
 			return reflect.DeepEqual(old, r.Rule)
 		}
@@ -33,8 +35,12 @@ func (p *Planner) CheckPolicy(next Policy) error {
 		if err := p.checkRule(r); err != nil {
 			return err
 		}
+		isAnyChanged = true
 	}
-	return nil
+	if !isAnyChanged {
+		return nil
+	}
+	return p.checkSharedRoom(rules)
 }
 
 // checkRule is for a rule that is new or changed. Its leaders can be changed even while an outage
@@ -49,7 +55,7 @@ func (p *Planner) checkRule(r *rule) error {
 		return reflect.DeepEqual(old, r.Rule)
 	}
 	if !slices.ContainsFunc(p.policy.Rules, placesAlike) {
-		if err := p.checkRoom(r, p.eligibleNodes(r, nil)); err != nil {
+		if err := p.checkRoom(r); err != nil {
 			return err
 		}
 	}

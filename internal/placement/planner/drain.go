@@ -17,14 +17,19 @@ type Drain struct {
 	Crowds bool `json:"crowds"`
 }
 
-// CheckDrain is the dry run of a drain. It refuses one that the other nodes cannot hold.
+// CheckDrain is the dry run of a drain. It refuses one that the other nodes cannot hold, and one
+// that takes away the room which a repair or another drain needs.
 func (p *Planner) CheckDrain(ids ...rangemap.NodeID) (Drain, error) {
 	p.survey()
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	var d Drain
 	for _, id := range ids {
 		n, err := p.findNode(id)
 		if err != nil {
 			return d, err
+		}
+		if n.State == rangemap.Removed {
+			return d, refused("node %d was removed, so there is nothing to drain", id)
 		}
 		d.Replicas += n.Totals.Replicas
 		d.Bytes += n.Totals.Bytes
@@ -33,8 +38,8 @@ func (p *Planner) CheckDrain(ids ...rangemap.NodeID) (Drain, error) {
 	if i >= 0 {
 		return d, refused("%v: try again in a moment", p.reason(p.nodes.all[i]))
 	}
-	if d.Replicas == 0 {
-		return d, nil
+	if err := p.checkRoomWithout(ids); err != nil || d.Replicas == 0 {
+		return d, err
 	}
 	var targets []*node
 	for _, r := range p.rules {
@@ -45,28 +50,49 @@ func (p *Planner) CheckDrain(ids ...rangemap.NodeID) (Drain, error) {
 			continue
 		}
 		eligible := p.eligibleNodes(r, ids)
-		if err := p.checkRoom(r, eligible); err != nil {
-			return d, err
-		}
-		d.Crowds = d.Crowds || r.penalty(r.idealPlacement(eligible)) > r.leastPenalty+1
+		d.Crowds = d.Crowds || p.bestPenaltyWithout(r, ids) > p.bestPenaltyWithout(r, nil)+1
 		targets = append(targets, p.likelyTargets(eligible, ids)...)
-	}
-	var room float64
-	for _, n := range p.eligibleNodes(&rule{level: -1}, ids) {
-		room += max(roomyDisk-p.fullness(n), 0) * float64(n.Stats.CapacityBytes)
-	}
-	for _, n := range p.nodes.all {
-		if n.State == rangemap.Draining && !slices.Contains(ids, n.ID) {
-			room -= float64(n.Totals.Bytes)
-		}
-	}
-	if room < float64(d.Bytes) {
-		return d, refused("the drain moves %.1f GB, "+
-			"and the other nodes have room for only %.1f GB: add nodes first",
-			float64(d.Bytes)/gigabyte, max(room, 0)/gigabyte)
 	}
 	d.Time = timeAt(d.Bytes, p.budgets.intake(targets))
 	return d, nil
+}
+
+// bestPenaltyWithout counts the absent nodes whose replicas keep their places, too.
+func (p *Planner) bestPenaltyWithout(r *rule, leaving []rangemap.NodeID) int {
+	isOut := func(n *node) bool {
+		isMissed := n.gone() && !n.absenceUnder(r).keepsPlace()
+		return isMissed || !n.wanted() || !r.allows(n) || slices.Contains(leaving, n.ID)
+	}
+	return r.penalty(r.idealPlacement(slices.DeleteFunc(slices.Clone(p.nodes.all), isOut)))
+}
+
+// checkRoomWithout asks whether the replicas that must move have somewhere to go, without some
+// nodes. A shortage that these nodes have no part in is no reason to refuse.
+func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
+	free := func(n *node) int64 {
+		return int64(max(roomyDisk-p.fullness(n), 0) * float64(n.Stats.CapacityBytes))
+	}
+	var before, after []claim
+	for _, d := range p.demandsWithout(leaving) {
+		others := p.targetsOf(d, leaving)
+		err := d.checkFits(others, free)
+		after = append(after, d.claimOn(others))
+		if !d.isOnLeaving {
+			all := p.targetsOf(d, nil)
+			before = append(before, d.claimOn(all))
+			if d.checkFits(all, free) != nil {
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if lacking := shortfall(after, free); lacking > shortfall(before, free) {
+		return refused("the nodes that may take the replicas which must move "+
+			"lack room for %.3g GB: add nodes first", float64(lacking)/gigabyte)
+	}
+	return nil
 }
 
 // likelyTargets lists the eligible nodes that would suit a sample of the leaving nodes' ranges

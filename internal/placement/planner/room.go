@@ -3,64 +3,131 @@ package planner
 import (
 	"cmp"
 	"slices"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// checkRoom returns an error if some nodes are too few, or too small, to hold a rule's ranges.
-func (p *Planner) checkRoom(r *rule, eligible []*node) error {
-	bytes := p.bytesUnder(r)
+// This file has the arithmetic by which a drain or a rule is refused for lack of room.
+
+// A place can hold at most one replica of each range. It is a domain at the level of the rule's
+// Spread or, without a Spread, a node.
+type place struct {
+	domain path
+	node   rangemap.NodeID
+}
+
+func (r *rule) placeOf(n *node) (p place) {
+	if r.level < 0 {
+		return place{node: n.ID}
+	}
+	copy(p.domain[:], n.path[:r.level+1])
+	return p
+}
+
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.node, other.node), slices.Compare(p.domain[:], other.domain[:]))
+}
+
+// placeRoom has the bytes that each place can take.
+type placeRoom map[place]int64
+
+func (r *rule) roomByPlace(nodes []*node, roomOf func(*node) int64) placeRoom {
+	room := placeRoom{}
+	for _, n := range nodes {
+		room[r.placeOf(n)] += roomOf(n)
+	}
+	return room
+}
+
+// usableFor is the room for the replicas of ranges that have so many bytes.
+func (room placeRoom) usableFor(bytes int64) (usable int64) {
+	for _, each := range room {
+		usable += min(each, bytes)
+	}
+	return usable
+}
+
+func usableBytes(n *node) int64 { return int64(roomyDisk * float64(n.Stats.CapacityBytes)) }
+
+func (r *rule) tooFewPlaces(needed, found int, where string) error {
+	return refused("rule %q needs %d %ss for its replicas%s, and would have only %d: "+
+		"add nodes that it allows, or loosen it",
+		r.Name, needed, cmp.Or(r.Spread, "node"), where, found)
+}
+
+// inWords is for the end of a phrase in a message.
+func (z *zoneState) inWords() string {
+	if z.silent {
+		return " in the silent zone " + string(z.name)
+	}
+	return " in the zone " + string(z.name)
+}
+
+// A quota is how many of a rule's replicas some nodes must hold. where is for messages.
+type quota struct {
+	replicas int
+	nodes    []*node
+	where    string
+}
+
+// quotasOf returns one quota for each zone that a rule counts, or else one for the whole rule.
+func (p *Planner) quotasOf(r *rule) (quotas []quota) {
+	eligible := p.eligibleNodes(r, nil)
 	if len(r.Zones) == 0 {
-		return r.checkRoomFor(r.Replicas, bytes, eligible, "")
+		return []quota{{replicas: r.Replicas, nodes: eligible}}
 	}
 	for _, name := range r.Zones.Names() {
-		isElsewhere := func(n *node) bool { return n.zone.name != name }
+		z := cmp.Or(p.nodes.zones[string(name)], &zoneState{name: name})
+		isElsewhere := func(n *node) bool { return n.zone != z }
 		inZone := slices.DeleteFunc(slices.Clone(eligible), isElsewhere)
-		where := " in the zone " + string(name)
-		if z := p.nodes.zones[string(name)]; z != nil && z.silent {
-			where = " in the silent zone " + string(name)
+		quotas = append(quotas, quota{r.Zones[name], inZone, z.inWords()})
+	}
+	return quotas
+}
+
+// checkRoom returns an error if the nodes are too few, or too small, to hold a rule's ranges.
+func (p *Planner) checkRoom(r *rule) error {
+	bytes := p.bytesUnder(r, p.rules)
+	for _, q := range p.quotasOf(r) {
+		places := r.roomByPlace(q.nodes, usableBytes)
+		if len(places) < q.replicas {
+			return r.tooFewPlaces(q.replicas, len(places), q.where)
 		}
-		if err := r.checkRoomFor(r.Zones[name], bytes, inZone, where); err != nil {
-			return err
+		needed := bytes * int64(q.replicas)
+		if room := places.usableFor(bytes); room < needed {
+			return refused("rule %q needs %.1f GB%s, "+
+				"and its nodes would have room for only %.1f GB: add nodes first",
+				r.Name, float64(needed)/gigabyte, q.where, float64(room)/gigabyte)
 		}
 	}
 	return nil
 }
 
-// checkRoomFor is for so many replicas of ranges that have so many bytes. where is for the message.
-func (r *rule) checkRoomFor(replicas int, bytes int64, eligible []*node, where string) error {
-	// A place can hold at most one replica of each range. It is a domain at the level of the rule's
-	// Spread or, without a Spread, a node. places has the usable bytes of each.
-	places := map[any]int64{}
-	unit := cmp.Or(r.Spread, "node")
-	for _, n := range eligible {
-		place := any(n.ID)
-		if r.level >= 0 {
-			place = n.domains[r.level]
+// checkSharedRoom refuses rules that do not fit together, unless the present ones fit no better.
+func (p *Planner) checkSharedRoom(next ruleSet) error {
+	lackUnder := func(rules ruleSet) int64 {
+		var claims []claim
+		for _, r := range rules {
+			bytes := p.bytesUnder(r, rules)
+			for _, q := range p.quotasOf(r) {
+				claims = append(claims, claim{bytes * int64(q.replicas), q.nodes})
+			}
 		}
-		places[place] += int64(roomyDisk * float64(n.Stats.CapacityBytes))
+		return shortfall(claims, usableBytes)
 	}
-	if len(places) < replicas {
-		return refused("rule %q needs %d %ss for its replicas%s, and would have only %d: "+
-			"add nodes that it allows, or loosen it",
-			r.Name, replicas, unit, where, len(places))
-	}
-	room := int64(0)
-	for _, capacity := range places {
-		room += min(capacity, bytes)
-	}
-	if needed := bytes * int64(replicas); room < needed {
-		return refused("rule %q needs %.1f GB%s, and its nodes would have room for only %.1f GB: "+
-			"add nodes first",
-			r.Name, float64(needed)/gigabyte, where, float64(room)/gigabyte)
+	if lacking := lackUnder(next); lacking > 0 && lacking > lackUnder(p.rules) {
+		return refused("the rules together need %.3g GB more than the nodes that they allow "+
+			"have room for: add nodes first", float64(lacking)/gigabyte)
 	}
 	return nil
 }
 
-// bytesUnder is the total size of the ranges under a rule, counting one replica of each.
-func (p *Planner) bytesUnder(r *rule) (bytes int64) {
+// bytesUnder is the total size of the ranges under one of some rules, counting one replica of each.
+func (p *Planner) bytesUnder(r *rule, rules ruleSet) (bytes int64) {
 	if r.Name == DefaultRule {
 		bytes = p.ranges.Bytes()
-		for _, override := range p.rules[1:] {
-			bytes -= p.bytesUnder(override)
+		for _, override := range rules[1:] {
+			bytes -= p.bytesUnder(override, rules)
 		}
 		return max(bytes, 0)
 	}

@@ -1,0 +1,92 @@
+package placesim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func (w *World) expectDrainRefused(t *testing.T, id rangemap.NodeID, says string) {
+	t.Helper()
+	_, err := w.coordinator.planner.CheckDrain(id)
+	if !errors.Is(err, planner.ErrRefused) || !strings.Contains(err.Error(), says) {
+		t.Errorf("the drain of node %d gives %v, and no refusal that says %q", id, err, says)
+	}
+}
+
+func TestADrainWithinAZoneDoesNotDependOnAnother(t *testing.T) {
+	for _, rule := range []string{"--zones z1=1,z2=1,z3=1", "--spread zone"} {
+		for _, fault := range []string{"kill --zone 3", "sicken --zone 3 --fill-gb 860"} {
+			w := play(t, 1, sixInThreeZones)
+			w.then(t, "rule %s\nrun 1m\n%s\nrun 1m\ndrain --node 1\nrun 5m", rule, fault)
+			if kept, _ := w.inZone(1); kept != 30 || w.nodes[0].replicas > 0 {
+				t.Fatalf("with %s after %q, the drain left %d replicas, and its zone has %d",
+					rule, fault, w.nodes[0].replicas, kept)
+			}
+			w.expectDrainRefused(t, 4, "would have only")
+		}
+	}
+}
+
+func TestRoomInAnotherZoneDoesNotHelpADrain(t *testing.T) {
+	for _, rule := range []string{"--zones z1=1,z2=1,z3=1", "--spread zone"} {
+		w := play(t, 1, sixInThreeZones)
+		w.then(t, "rule %s\nsicken --node 4 --fill-gb 860\nrun 1m", rule)
+		w.expectDrainRefused(t, 1, "room")
+	}
+}
+
+func TestRoomOnARangesOwnNodesDoesNotHelpADrain(t *testing.T) {
+	w := play(t, 1, threeAndASpare)
+	w.then(t, "sicken --node 4 --fill-gb 860\nrun 1m")
+	w.expectDrainRefused(t, 1, "room")
+}
+
+// Nodes 1 to 3 hold 1.5 GB each. Nodes 4 to 6 have room for 0.85 GB each, and node 7 for all.
+const withSmallSpares = `cluster --nodes 3 --racks 3 --ranges 16 --load 0 --uneven 0
+	set --paused
+	add --nodes 3 --new-racks 3 --disk-gb 1
+	add --new-racks 1
+	run 1m`
+
+func TestADrainChargesSharedRoomOnce(t *testing.T) {
+	const racks = "--require rack=r1 --require rack=r2 --require rack=r3 --require rack=r4"
+	w := play(t, 1, withSmallSpares)
+	w.then(t, "rule %[1]s\nrule --name ledger --start 8 %[1]s", racks)
+	w.expectDrainRefused(t, 1, "lack room for 0.65 GB")
+}
+
+func TestRulesMustFitTogether(t *testing.T) {
+	const racks = "--require rack=r4 --require rack=r5 --require rack=r6"
+	w := play(t, 1, withSmallSpares)
+	w.then(t, "rule --name a --end 8 %[1]s\nrule --name b --start 8 %[1]s", racks)
+	if rules := w.policy.Rules; len(rules) != 2 {
+		t.Errorf("there is room for one of the two new rules, and the rules are %v", rules)
+	}
+}
+
+func TestAnEmptyNodeIsNotDrainedWhileItIsTheOnlyTarget(t *testing.T) {
+	for _, event := range []string{"kill", "drain"} {
+		w := play(t, 1, threeAndASpare)
+		w.then(t, "set --paused\n%s --node 3\nrun 1m", event)
+		w.expectDrainRefused(t, 4, "would have only 2")
+	}
+}
+
+func TestANodeThatCannotHelpABlockedRepairIsDrained(t *testing.T) {
+	w := play(t, 1, threeAndASpare)
+	w.then(t, "sicken --node 4 --fill-gb 990\nkill --node 3\nrun 10m")
+	if _, err := w.coordinator.planner.CheckDrain(4); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheDryRunRefusesARemovedNode(t *testing.T) {
+	w := play(t, 1, threeAndASpare)
+	w.nodes[3].State = rangemap.Removed
+	w.putRecord(w.nodes[3])
+	w.expectDrainRefused(t, 4, "was removed")
+}
