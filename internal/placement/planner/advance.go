@@ -52,7 +52,7 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	splitIsOverdue := m.Kind == Split && m.Reason.Cause == TooLarge &&
 		p.now-m.Began >= splitBeforeRepair
 	if splitIsOverdue && p.lacksReplicas(r) {
-		p.pins.extend(r.ID, p.now).repairFirst = true
+		p.noteFailedSplit(r, true)
 		p.endMove(t)
 		return
 	}
@@ -63,7 +63,7 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 		p.endMove(t)
 		p.backOffFrom(m.sent)
 		if m.Kind == Split && m.Reason.Cause == TooLarge {
-			p.pins.extend(r.ID, p.now).unsplittable = true
+			p.noteFailedSplit(r, false)
 		}
 		t.need = onHold(Reason{Cause: Stuck}, stuckAfter)
 		t.stalled = true

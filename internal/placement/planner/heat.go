@@ -233,7 +233,10 @@ func (p *Planner) loadBeside(r *rangemap.Range, span *hotSpan) (load int64) {
 func (p *Planner) worthSplitting(r *rangemap.Range) bool {
 	next := hotSpan{start: slices.Clone(r.Start), end: slices.Clone(r.End), seenAt: p.now}
 	if last := p.uselessSplitOf(r); last != nil {
-		last.seenAt = p.now
+		// A split that never took place shows nothing about the load, so its mark runs out.
+		if !bytes.Equal(last.start, r.Start) || !bytes.Equal(last.end, r.End) {
+			last.seenAt = p.now
+		}
 		next.uselessSplits = last.uselessSplits + 1
 		if next.uselessSplits >= maxUselessSplits {
 			return false

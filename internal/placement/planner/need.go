@@ -82,7 +82,7 @@ func (p *Planner) diagnose(
 		if eviction := p.evictionNeed(r, rule); eviction.exists() && p.allAwayKeepPlaces(r) {
 			return eviction
 		}
-		return repair.recheckedFor(lead)
+		return repair.recheckedFor(lead).recheckedFor(p.splitHold(r))
 	case p.hasSurplus(r, c):
 		if eviction := p.evictionNeed(r, rule); eviction.exists() {
 			return eviction
@@ -94,6 +94,9 @@ func (p *Planner) diagnose(
 	}
 	if lead.exists() {
 		return lead
+	}
+	if split := p.splitHold(r); split.exists() {
+		return split
 	}
 	return p.mergeNeed(r)
 }

@@ -25,11 +25,8 @@ type pin struct {
 	// neither back to them.
 	movedOff []rangemap.NodeID
 	// firm means that heat or an operator placed the range, so balance must not move it at all.
-	firm bool
-	// unsplittable is set after a split got stuck, as happens when the range is one huge key.
-	unsplittable bool
-	// repairFirst is set after a split has kept a repair waiting for splitBeforeRepair.
-	repairFirst bool
+	firm        bool
+	failedSplit failedSplit
 	// partner is the neighbour that the range is being merged with. Of the two, only the one that
 	// proposed the merge moves.
 	partner  rangemap.RangeID

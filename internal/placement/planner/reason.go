@@ -76,6 +76,7 @@ const (
 	NoTarget      Cause = "no-target"
 	BudgetSpent   Cause = "budget-spent"
 	Stuck         Cause = "stuck"
+	SplitFailed   Cause = "split-failed"
 	OverBudget    Cause = "over-budget"
 	BreaksSpread  Cause = "breaks-spread"
 	Cancelled     Cause = "cancelled"
@@ -179,6 +180,8 @@ var wording = map[Cause]string{
 		"check the rules, and run `meridian resume --deletions`",
 	OverBudget: "the budgets have no room for the copy to node {node}, " +
 		"now that the range has grown or has another leader",
+	SplitFailed: "it is larger than split_bytes, and its last split failed, " +
+		"as that of one huge key does: the next try is in {time}",
 	Cancelled: "an operator cancelled the move",
 	HotKey:    "its load is on one key or on its last keys, which splits do not divide",
 	PartialMap: "balancing waits until every node and range has reported to this leader, " +
