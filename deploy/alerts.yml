@@ -113,6 +113,14 @@ groups:
         annotations:
           summary: "{{ $value }} ranges are short of a replica, and nothing is being copied."
           runbook: docs/runbooks.md#meridianrepairstalled
+      - alert: MeridianMovesWaiting
+        # These are the waits that neither end by themselves nor have an alert of their own.
+        expr: max by (cause) (meridian_ranges_waiting{cause=~"paused|no-target"}) > 0
+        for: 45m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The moves of {{ $value }} ranges cannot begin: {{ $labels.cause }}."
+          runbook: docs/runbooks.md#meridianmoveswaiting
       - alert: MeridianZoneSilent
         expr: max by (zone) (meridian_zone_silent) == 1
         for: 1m
@@ -135,6 +143,14 @@ groups:
         annotations:
           summary: "Storage node {{ $labels.node }} in rack {{ with $labels.zone }}{{ . }}/{{ end }}{{ $labels.rack }} is silent."
           runbook: docs/runbooks.md#meridianstoragenodesilent
+      - alert: MeridianStorageNodeFlapping
+        expr: max by (node) (max_over_time(meridian_node_flapping[2m])) == 1
+        # This is longer than two outages count against a node.
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Storage node {{ $labels.node }} keeps falling silent or crashing.
+          runbook: docs/runbooks.md#meridianstoragenodeflapping
       - alert: MeridianDiskFilling
         expr: max by (node) (meridian_node_used_bytes / meridian_node_capacity_bytes) > 0.8
         for: 15m

@@ -29,6 +29,28 @@ tests:
             exp_annotations:
               summary: 7 ranges are short of a replica, and nothing is being copied.
               runbook: docs/runbooks.md#meridianrepairstalled
+  - name: a long wait names its cause, and a crash loop its node
+    interval: 1m
+    input_series:
+      - {series: 'meridian_ranges_waiting{cause="paused"}', values: 7x60}
+      - {series: 'meridian_ranges_waiting{cause="budget-spent"}', values: 9x60}
+      - {series: 'meridian_node_flapping{node="4"}', values: 1x8 0 1x50}
+      - {series: 'meridian_node_flapping{node="5"}', values: 1x10 0x50}
+    alert_rule_test:
+      - alertname: MeridianMovesWaiting
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cause: paused}
+            exp_annotations:
+              summary: "The moves of 7 ranges cannot begin: paused."
+              runbook: docs/runbooks.md#meridianmoveswaiting
+      - alertname: MeridianStorageNodeFlapping
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: "4"}
+            exp_annotations:
+              summary: Storage node 4 keeps falling silent or crashing.
+              runbook: docs/runbooks.md#meridianstoragenodeflapping
   - name: a member is awaited only while nobody leads
     interval: 15s
     input_series:

@@ -95,9 +95,14 @@ func pdAddScheduler(r *http.Request, leader *placement.Leader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	node, err := leader.Node(r.Context(), request.Store)
+	if err != nil {
+		return nil, err
+	}
 	action := admin.NodeAction{
 		Nodes: []rangemap.NodeID{request.Store},
-		For:   admin.DefaultMaintenance,
+		// PD's request names no time, so it must not shorten one that an operator has given.
+		For: max(admin.DefaultMaintenance, node.MaintenanceLeft),
 	}
 	return fmt.Sprintf("Node %d is in maintenance, which ends by itself after %.0f minutes. "+
 			"For another time, use `meridian maintenance start --for`.",

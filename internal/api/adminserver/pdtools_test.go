@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -256,6 +257,12 @@ func testPDStores(s secured) {
 	s.pdExpect("GET "+config+"/list", "", http.StatusOK, `"1": [`)
 	s.pdChange("DELETE "+config+"/delete/1", "", ended)
 	s.pdChange("POST "+config+"/config", evict, began)
+	s.pdExpect("POST schedulers", evict, http.StatusOK, "after 60 minutes")
+	long := admin.NodeAction{Nodes: []rangemap.NodeID{1}, For: 8 * time.Hour}
+	labtest.Await(s, func() error {
+		return adminclient.New(s.Addrs(), s.Dialer()).Post(s.ctx, "/api/maintenance", long, nil)
+	})
+	s.pdExpect("POST schedulers", evict, http.StatusOK, "after 480 minutes")
 	s.pdChange("DELETE schedulers/evict-leader-scheduler", "", ended)
 }
 

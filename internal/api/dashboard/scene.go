@@ -19,6 +19,8 @@ type Scene struct {
 	Unreported int `json:"unreported"`
 	// Why is the reason that nothing is being copied, if there is one.
 	Why string `json:"why"`
+	// Waits is for the metrics.
+	Waits []planner.SharedReason `json:"-"`
 }
 
 // Node is a storage node that has not been removed.
@@ -47,6 +49,7 @@ func (s *Scene) Look(rangeMap *rangemap.Map, plan *planner.Planner, now time.Dur
 		Ranges:     rangeMap.Len(),
 		Bytes:      rangeMap.Bytes(),
 		Progress:   plan.Progress(),
+		Waits:      plan.Waits(),
 		Unreported: rangeMap.Len() - rangeMap.FreshLen(),
 	}
 	if hold := s.Progress.Hold; hold.Cause != "" {

@@ -30,7 +30,7 @@ type Census struct {
 	Zones          []ZoneCensus `json:"zones,omitempty"`
 	NeedingAnyZone int          `json:"needing_any_zone,omitempty"`
 	// Ailing lists, by state, the nodes that are neither up nor removed. It also lists those that
-	// are full or that copy slowly, so a node may appear more than once.
+	// are full, copy slowly or are in maintenance, so a node may appear more than once.
 	Ailing map[planner.Cause][]rangemap.NodeID `json:"ailing"`
 	// Unlabelled are the nodes that hold replicas, and lack a zone or a rack although others have
 	// one. Any of them may really stand in another's rack.
@@ -83,6 +83,10 @@ type Census struct {
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
+	// RangeWaits has the commonest cause first.
+	RangeWaits []RangeWait `json:"range_waits,omitempty"`
+	// StillLeading are the running nodes in maintenance that have yet to pass on some range's lead.
+	StillLeading []rangemap.NodeID `json:"still_leading,omitempty"`
 
 	// nodes are all that have not been removed.
 	nodes []rangemap.NodeID
@@ -130,6 +134,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 		c.Gaps = v.Gaps()
 		c.Paused = p.Policy().Paused
 		c.Progress = p.Progress()
+		c.RangeWaits = rangeWaits(p)
 		s = ch.situationOf(leader, v, p, now)
 		nodes = s.nodes
 		racks := map[string]bool{}
@@ -235,6 +240,12 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 	c.UsedBytes += n.Stats.UsedBytes
 	if state != availability.Up {
 		c.Ailing[state] = append(c.Ailing[state], n.ID)
+	}
+	if n.Maintenance && state != planner.InMaintenance && n.State == rangemap.Serving && !n.Lost {
+		c.Ailing[planner.InMaintenance] = append(c.Ailing[planner.InMaintenance], n.ID)
+	}
+	if state == planner.InMaintenance && n.Totals.Leaders > 0 {
+		c.StillLeading = append(c.StillLeading, n.ID)
 	}
 	if float64(n.Stats.UsedBytes) > planner.FullDisk*float64(n.Stats.CapacityBytes) &&
 		n.Stats.CapacityBytes > 0 {

@@ -135,6 +135,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
 	o.noteUnlabelled()
+	o.noteRangeWaits()
 	o.noteZoneBound()
 	o.noteQuorumBound()
 	o.noteBlockedDatagrams()

@@ -165,7 +165,26 @@ type SharedReason struct {
 }
 
 // Explain says why ranges move or wait, the commonest cause first, and why balancing stands still.
-func (p *Planner) Explain() (shared []SharedReason) {
+func (p *Planner) Explain() []SharedReason {
+	shared := p.sharedReasons(func(taskState) bool { return true })
+	hold := p.balanceHold()
+	isHold := func(s SharedReason) bool { return s.Cause == hold.Cause }
+	if hold.Cause != "" && !slices.ContainsFunc(shared, isHold) {
+		shared = append(shared, SharedReason{Reason: hold})
+	}
+	if len(shared) == 0 {
+		return []SharedReason{{Reason: Reason{Cause: Settled}}}
+	}
+	return shared
+}
+
+// Waits is the part of Explain that is about the ranges that have no move under way.
+func (p *Planner) Waits() []SharedReason {
+	return p.sharedReasons(func(state taskState) bool { return !state.isMoving })
+}
+
+// sharedReasons sums up the tasks in some states. It visits one range for each cause.
+func (p *Planner) sharedReasons(counts func(taskState) bool) (shared []SharedReason) {
 	reasonOf := func(r *rangemap.Range, t *task) Reason {
 		if t.move != nil {
 			return t.move.Reason
@@ -173,9 +192,9 @@ func (p *Planner) Explain() (shared []SharedReason) {
 		return p.whyWaiting(r, t)
 	}
 	byCause := map[Cause]SharedReason{}
-	for _, alike := range p.tasks.byState {
+	for state, alike := range p.tasks.byState {
 		id, ok := alike.Min()
-		if !ok {
+		if !ok || !counts(state) {
 			continue
 		}
 		cause := reasonOf(new(rangemap.Range), p.tasks.of(id)).Cause
@@ -192,12 +211,6 @@ func (p *Planner) Explain() (shared []SharedReason) {
 	slices.SortFunc(shared, func(a, b SharedReason) int {
 		return cmp.Or(b.Ranges-a.Ranges, cmp.Compare(a.Cause, b.Cause))
 	})
-	if hold := p.balanceHold(); hold.Cause != "" && byCause[hold.Cause].Ranges == 0 {
-		shared = append(shared, SharedReason{Reason: hold})
-	}
-	if len(shared) == 0 {
-		return []SharedReason{{Reason: Reason{Cause: Settled}}}
-	}
 	return shared
 }
 
@@ -304,6 +317,8 @@ func (p *Planner) ExplainNode(id rangemap.NodeID) (Explanation, error) {
 			if !slices.ContainsFunc(e.Reasons, sameCause) {
 				e.add(why)
 			}
+		} else if t != nil && r.Leader == id && n.Maintenance && t.move.Kind != Transfer {
+			e.add(Reason{Cause: LeadsAMove, Node: id})
 		}
 	}
 	e.Moves = slices.DeleteFunc(p.Moves(), func(m Move) bool { return m.From != id && m.To != id })

@@ -77,6 +77,7 @@ const (
 	BudgetSpent   Cause = "budget-spent"
 	Stuck         Cause = "stuck"
 	SplitFailed   Cause = "split-failed"
+	LeadsAMove    Cause = "leads-a-move"
 	OverBudget    Cause = "over-budget"
 	BreaksSpread  Cause = "breaks-spread"
 	Cancelled     Cause = "cancelled"
@@ -182,8 +183,9 @@ var wording = map[Cause]string{
 		"now that the range has grown or has another leader",
 	SplitFailed: "it is larger than split_bytes, and its last split failed, " +
 		"as that of one huge key does: the next try is in {time}",
-	Cancelled: "an operator cancelled the move",
-	HotKey:    "its load is on one key or on its last keys, which splits do not divide",
+	LeadsAMove: "node {node} keeps the lead of a range until its move has ended",
+	Cancelled:  "an operator cancelled the move",
+	HotKey:     "its load is on one key or on its last keys, which splits do not divide",
 	PartialMap: "balancing waits until every node and range has reported to this leader, " +
 		"or been silent for repair_wait",
 	Busy:        "a move of it, or of its neighbour, is under way",

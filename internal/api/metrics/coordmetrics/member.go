@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/dashboard"
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
 // inspectTimeout limits a scrape's wait for a quorum check, so that a leader that has lost its
@@ -81,6 +82,16 @@ func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Sour
 					"or is on a draining node. misled: its rule prefers another leader.",
 				float64(ranges), "trouble", trouble)
 		}
+		// These are always there, so that a graph of a cluster at rest shows zeros.
+		waiting := map[planner.Cause]int{planner.Paused: 0, planner.NoTarget: 0}
+		for _, wait := range scene.Waits {
+			waiting[wait.Cause] = wait.Ranges
+		}
+		for cause, ranges := range waiting {
+			s.Gauge("ranges_waiting",
+				"Ranges whose repair, drain or other move has not begun, by what it waits for.",
+				float64(ranges), "cause", string(cause))
+		}
 		s.Gauge("moves", "Moves under way.", float64(progress.Moves))
 		s.Gauge("copies", "Copies under way.", float64(progress.Copies))
 		s.Gauge("copy_left_bytes", "What repairs, rules and drains have yet to copy.",
@@ -94,6 +105,8 @@ func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Sour
 			labels := []string{"node", fmt.Sprint(n.ID), "zone", n.Zone, "rack", n.Rack}
 			s.Flag("node_silent", "Whether a storage node has stopped reporting.",
 				n.Silent, labels...)
+			s.Flag("node_flapping", "Whether a storage node keeps falling silent or crashing.",
+				n.Trouble == planner.Flapping, labels...)
 			s.Gauge("node_used_bytes", "What a storage node holds.",
 				float64(n.UsedBytes), labels...)
 			s.Gauge("node_capacity_bytes", "What a storage node can hold.",
