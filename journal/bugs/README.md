@@ -333,7 +333,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [drain-stalls-beside-zone-in-maintenance](drain-stalls-beside-zone-in-maintenance.md): while a zone is off under maintenance, drains in other zones move nothing.
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
+- [eviction-shortens-maintenance](eviction-shortens-maintenance.md): PD's `evict-leader-scheduler` cut a maintenance to an hour.
 - [extra-voter-in-pause](extra-voter-in-pause.md): in a pause, an interrupted move leaves its range with an extra voter.
+- [failed-split-not-retried](failed-split-not-retried.md): a step that timed out once was not tried again.
 - [failover-forgets-named-leaver](failover-forgets-named-leaver.md): `range move` removes another replica if the leading member dies.
 - [five-replicas-stop-at-two-nodes](five-replicas-stop-at-two-nodes.md): a range with five replicas stopped when two nodes died.
 - [hard-spread-ignored](hard-spread-ignored.md): after a cancelled merge, two ranges ignore `--spread`, and `status` says HEALTHY.
@@ -358,6 +360,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
+- [repair-wait-overflows](repair-wait-overflows.md): a `repair_wait` of decades acted as a short one.
 - [rule-changed-beside-absence](rule-changed-beside-absence.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.
 - [slow-copies](slow-copies.md): repair never finishes over slow links.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
@@ -534,3 +537,4 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [uncallable-keeper-counts](uncallable-keeper-counts.md): `status` counted a keeper that stored no roll.
 - [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.
 - [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.
+- [waits-not-told](waits-not-told.md): only `explain` said what a drain, a repair or a maintenance waited for.

@@ -1,6 +1,6 @@
 # crash-loop-goes-unnoticed: a storage node that crashes every few seconds is given leaders again each time
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** `health.update` (internal/placement/planner/health.go) notes a return only after `maxSilence`, which is 15 s. Shorter outages never count, though the coordinator grants every new incarnation. This was read, and the control agrees.
 
-**A fix, not yet tried.** Count each start that follows no clean shutdown as a return, and name such a node in `status`. Do not count clean restarts, or planned ones: see maintenance-hangs-after-two-reboots. A flapping node must still lead if no other can.
+**Fix.** The registry counts each start that follows no clean shutdown, outside maintenance. Four within `repair_wait`, or five minutes if that is less, make the node flap until it has run for twice their mean interval, and for 20 s. `status` names it, as do `meridian_node_flapping` and its alert. To count a crash as an outage was rejected: two power cuts would then have barred every node from drains and balancing for ten minutes.
 
-**Test.** `TestCrashLoopGoesUnnoticed`, which is marked as expected to fail.
+**Cost.** A node that crashes less often than every 100 s is not noticed. A leader that gets no handoff counts afresh.
+
+**Tests.** `TestOnlyAnUncleanAndUnplannedEndCountsAsACrash` and `TestANodeInACrashLoopGetsNoLeaders`. On real processes, the scene no longer showed the bug.

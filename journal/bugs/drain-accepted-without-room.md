@@ -1,6 +1,6 @@
 # drain-accepted-without-room: a drain that cannot fit is accepted, if two rules share the nodes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control, where one rule covers the same keys. `CheckDrain` (`internal/placement/planner/check.go`) lets `checkRoom` give each rule the nodes' whole capacity. Its check of free space then sums all nodes, even those that no rule allows.
 
-**A fix, not yet tried.** Compare the leaving bytes with the free space of the nodes that may take them, and charge that space once across all rules. `checkRule` uses `checkRoom` in the same way, so `rule set` should have the same fault.
+**Fix.** The dry run sums up the ranges that have the same possible targets (`demand.go`), and shares the free space out among them by a maximum flow (`claim.go`). Repairs and other drains claim their part, so their only target cannot be drained either, even if it is empty. `rule set` shares out the capacity in the same way. The dry run of a removed node is refused.
 
-**Test.** `TestDrainAcceptedWithoutRoom`, which is marked as expected to fail.
+**Cost.** The check treats bytes as divisible, apart from each demand's largest range. So a drain that fits to within a few ranges can still be blocked, as can one whose only targets are stand-ins. Beyond 256 demands, it ignores where a range's other replicas are.
+
+**Tests.** `TestADrainChargesSharedRoomOnce`, the other tests in `placesim/dryrun_test.go`, and `TestTheShortfallIsThatOfTheWorstSetOfClaims`. On real processes, the scene no longer showed the bug.

@@ -1,6 +1,6 @@
 # drain-refused-beside-silent-zone: under `--zones`, a silent zone makes drains in other zones fail
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the message. `CheckDrain` (`internal/placement/planner/check.go`) has `checkRoom` place the whole rule afresh, on the nodes that are heard now.
 
-**A fix, not yet tried.** Ask only whether the replicas that leave have somewhere to go. Replicas that await a zone keep their places. Do not count silent nodes as targets. By reading, `--spread zone` is refused in the same way, and so is a drain beside another zone that is over 85% full.
+**Fix.** The dry run asks only where the replicas that must move can go (`demand.go`). Those that keep their places ask for nothing, and silent nodes are no targets.
 
-**Test.** `TestDrainRefusedBesideSilentZone`, which is marked as expected to fail.
+**Cost.** The dry run visits each range of the nodes that are leaving or dead, under the range map's lock. That was not timed.
+
+**Tests.** `TestADrainWithinAZoneDoesNotDependOnAnother`. On real processes, the scene no longer showed the bug.

@@ -1,6 +1,6 @@
 # drain-stalls-beside-large-zone: a silent zone that has most of the nodes stops drains in the other zones
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and `explain` shows it. `countSilence` (`internal/placement/planner/node.go`) sets `mostlySilent` even if one silent zone explains it all. By reading, that holds drains and transfers of leaders for `rack_wait`. Balancing, the relief of full disks, and moves by hand stop until the zone returns.
 
-**A fix, not yet tried.** Leave one silent zone out of that count while the other zones are heard. Keep the hold for a coordinator that is itself cut off.
+**Fix.** Nodes in maintenance, and those of a single silent zone, do not count towards "most nodes are silent". With two silent zones the hold stays.
 
-**Test.** `TestDrainStallsBesideLargeZone`, which is marked as expected to fail.
+**Cost.** With only two zones, a leader that is cut off from the larger takes it for lost. Its replicas still fall under `zone_wait`.
+
+**Tests.** `TestADrainGoesOnBesideASilentZoneWithMostNodes`. `TestALeaderThatHearsOnlyItsOwnZonePlansNothing` guards the other side. On real processes, the scene no longer showed the bug.

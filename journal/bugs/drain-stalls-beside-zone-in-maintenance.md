@@ -1,6 +1,6 @@
 # drain-stalls-beside-zone-in-maintenance: while a zone is off under maintenance, drains in other zones move nothing
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control. `awaitsZone` (`internal/placement/planner/zone.go`) is false for a node in maintenance. So `diagnose` (`need.go`) returns the hold of the repair, and never reaches the eviction.
 
-**A fix, not yet tried.** A zone in maintenance should hold up no more than a silent one. `isSteady` has the same test, so full disks and leaders should stall too. Do not just let the move begin: `voterToRemoveBeside` would then drop the replica in maintenance (move-drops-node-in-maintenance).
+**Fix.** `absenceOf` (`absence.go`) gives the one reason for which a replica is away. One in maintenance keeps its place, as one in a silent zone does. Drains, the relief of full disks and transfers of leaders go on around both.
 
-**Test.** `TestDrainStallsBesideZoneInMaintenance`, which is marked as expected to fail.
+**Cost.** None is known.
+
+**Tests.** `TestADrainGoesOnBesideMaintenance`. On real processes, the scene no longer showed the bug.

@@ -1,6 +1,6 @@
 # maintenance-hangs-after-two-reboots: planned reboots count as flapping, so the next `maintenance start` hangs
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control. `health.update` (`internal/placement/planner/health.go`) notes a return even under maintenance. `standingOf` (`leading.go`) ranks a flapping node no better than one in maintenance, so `leaderNeed` finds no transfer, and no reason to show.
 
-**A fix, not yet tried.** A silence under maintenance is no flap. A node that is about to stop should pass its lead to any healthy follower, even a slow one. Do not let the command return while the node leads.
+**Fix.** Planned silences are no failures. And a node in maintenance, or one that does not answer at its address, ranks below a slow, flapping or draining one, so it passes its lead to those.
 
-**Test.** `TestMaintenanceHangsAfterTwoReboots`, which is marked as expected to fail.
+**Cost.** The command still waits if no follower answers at its address.
+
+**Tests.** `TestRebootsUnderMaintenanceAreNoFailures` and `TestANodeInMaintenancePassesItsLeadToAnAilingFollower`. On real processes, the scene no longer showed the bug.

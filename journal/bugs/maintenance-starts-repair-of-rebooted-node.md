@@ -1,6 +1,6 @@
 # maintenance-starts-repair-of-rebooted-node: maintenance of one node has another's replicas replaced, if that was rebooted twice
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control. `health.update` (`internal/placement/planner/health.go`) counts planned silences as flaps. `repairNeed` (`repair.go`) then adds the absence under maintenance to `longestAway`, so `flappingNeed` replaces the "flapping" survivor. With the defaults, that takes two reboots in 10 minutes, and 150 s of other maintenance within them.
 
-**A fix, not yet tried.** A silence under maintenance is no flap. Keep `flappingNeed` for nodes that really flap. maintenance-hangs-after-two-reboots has the same first cause.
+**Fix.** A silence during any part of which the node was in maintenance is no failure (`flapping.go`). The time of the node's return is kept apart, since leaders should still wait for it to settle.
 
-**Test.** `TestMaintenanceStartsRepairOfRebootedNode`, which is marked as expected to fail.
+**Cost.** A node that really fails under maintenance does not count as flapping.
+
+**Tests.** `TestRebootsUnderMaintenanceAreNoFailures`. On real processes, the scene no longer showed the bug.

@@ -1,6 +1,6 @@
 # zone-with-empty-node-is-repaired: a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Read, and borne out by the control. `findSilentZones` (`internal/placement/planner/zone.go`) skips a node that is gone and empty (`isSilenceExpected`). The zone then seems to have one node, so it is never silent.
 
-**A fix, not yet tried.** A node that fell silent with its zone counts towards the zone's size, even if it is empty. Counting long dead spares as missing would make one node's death look like a zone's. `countSilence` (`node.go`) skips the same nodes. `internal/api/health/zones.go` should agree with the planner.
+**Fix.** `attendanceOf` (`absence.go`) counts a rack's or a zone's nodes for the planner and for `status` alike. A silent node that is empty or draining counts unless it went over `repair_wait` before the others. The same mistake cut `rack_wait` short. A drain that began within 15 s of a zone's loss also had it repaired, since `holdsUpDrain` looked only at the rack.
 
-**Test.** `TestZoneWithEmptyNodeIsRepaired`, which is marked as expected to fail.
+**Cost.** A zone of two nodes, one of which died long ago, still counts as a zone of one, and is repaired.
+
+**Tests.** `TestAZoneIsWaitedForThoughOnlyOneOfItsNodesIsNeeded`, `TestARackIsWaitedForThoughOnlyOneOfItsNodesIsNeeded` and `TestADrainJustAfterAZoneIsLostRepairsNothing`. `TestASpareThatDiedLongAgoMakesNoZoneSilent` guards the other side. On real processes, the scene no longer showed the bug.

@@ -21,6 +21,7 @@ func TestStatusSaysWhatMaintenanceWaitsFor(t *testing.T) {
 	}
 	o.Census.RangeWaits = []RangeWait{{3, 7, planner.Reason{Cause: planner.Paused}}}
 	o.evaluate(today)
+	o.noteRangeWaits()
 	shown := fmt.Sprint(o.Warnings, o.Notes)
 	for _, want := range []string{
 		"5; ranges are still led by node 4", "3 ranges waits. For range 7, planning is paused",
