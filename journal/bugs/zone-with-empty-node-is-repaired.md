@@ -10,7 +10,7 @@
 
 **Cause.** Read, and borne out by the control. `findSilentZones` (`internal/placement/planner/zone.go`) skips a node that is gone and empty (`isSilenceExpected`). The zone then seems to have one node, so it is never silent.
 
-**Fix.** `attendanceOf` (`absence.go`) counts a rack's or a zone's nodes for the planner and for `status` alike. A silent node that is empty or draining counts unless it went over `repair_wait` before the others. The same mistake cut `rack_wait` short. A drain that began within 15 s of a zone's loss also had it repaired, since `holdsUpDrain` looked only at the rack.
+**Fix.** `attendanceOf` (`absence.go`) counts a rack's or a zone's nodes for the planner and for `status` alike. A silent node that is empty or draining counts unless it went over `repair_wait` before the others. The same mistake cut `rack_wait` short. A drain that began within 15 s of a zone's loss also had it repaired, since `holdsUpDrain` looked only at the rack. Mending that was not enough: a copy that ended in those seconds still took the place of the zone's replica. Both now ask `wentWithZone`.
 
 **Cost.** A zone of two nodes, one of which died long ago, still counts as a zone of one, and is repaired.
 

@@ -105,6 +105,22 @@ func (a attendance) isSilentRack() bool { return a.nodes > 1 && 2*len(a.missing)
 // isSilentZone asks for over two thirds. Less may be one large rack, which is repaired.
 func (a attendance) isSilentZone() bool { return a.nodes > 1 && 3*len(a.missing) > 2*a.nodes }
 
+// wentWithRack and wentWithZone are for a node that is down. They tell within seconds, before its
+// rack or its zone counts as silent.
+func (p *Planner) wentWithRack(n *node) bool {
+	return attendanceOf(n.rack.nodes, n.wentWith, p.repairWait()).isSilentRack()
+}
+
+func (p *Planner) wentWithZone(n *node) bool {
+	return p.nodes.isSilentZone(n.zone, n.wentWith, p.repairWait())
+}
+
+func (n *node) wentWith(mate *node) bool {
+	// The nodes of a rack do not all come back in the same second.
+	wasSilentToo := mate.trouble == Silent || mate.returnedAt > n.HeardAt
+	return wasSilentToo || mate.overdue || mate.HeardAt < n.HeardAt+rackShowsAfter/2
+}
+
 // IsSilentZone says whether a zone counts as silent, if these nodes do.
 func (p *Planner) IsSilentZone(name string, isSilent func(rangemap.NodeID) bool) bool {
 	isMissing := func(n *node) bool { return isSilent(n.ID) }

@@ -43,6 +43,9 @@ func (p *Planner) mayReplaceEarly(r *rangemap.Range, m *move, voter rangemap.Rep
 	if voter.Learner || !voter.Down() || p.isExcused(r, voter) {
 		return false
 	}
+	if n := p.node(voter.Node); n.overdue && p.wentWithZone(n) {
+		return false
+	}
 	// A flapping node's replica is replaced just because another is away. See flappingNeed.
 	return p.node(m.From).trouble != Flapping &&
 		!p.rules.at(r.Start).zoneIsFull(p.node(m.To), p.votersBut(r, voter.Node, m.To))

@@ -188,13 +188,7 @@ func (p *Planner) holdsUpDrain(replica rangemap.Replica, survivors []*node) bool
 	if p.now-n.HeardAt < rackShowsAfter {
 		return true
 	}
-	// Its mates may not count as Silent yet, and do not all come back in the same second.
-	wentToo := func(mate *node) bool {
-		wasSilentToo := mate.trouble == Silent || mate.returnedAt > n.HeardAt
-		return wasSilentToo || mate.overdue || mate.HeardAt < n.HeardAt+rackShowsAfter/2
-	}
-	return !attendanceOf(n.rack.nodes, wentToo, p.repairWait()).isSilentRack() &&
-		!p.nodes.isSilentZone(n.zone, wentToo, p.repairWait())
+	return !p.wentWithRack(n) && !p.wentWithZone(n)
 }
 
 // flappingNeed is for a range whose majority depends on a flapping node, because another replica
