@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -90,8 +91,10 @@ func (p *Planner) addDemands(
 ) {
 	rule := p.rules.at(r.Start)
 	kind := demandKind{rule: rule}
-	var staying, going []*node
-	for _, n := range p.presentAndComingHolders(r) {
+	var buffer [rangemap.MaxReplicas]*node
+	staying := make([]*node, 0, rangemap.MaxReplicas)
+	going := make([]*node, 0, rangemap.MaxReplicas)
+	for _, n := range p.presentAndComingHolders(r, buffer[:0]) {
 		kind.isOnLeaving = kind.isOnLeaving || isLeaving[n.ID]
 		if isLeaving[n.ID] || n.losesReplicasUnder(rule) || !rule.allows(n) {
 			going = append(going, n)
@@ -103,10 +106,12 @@ func (p *Planner) addDemands(
 	if lacking <= 0 {
 		return
 	}
+	slices.SortFunc(staying, func(a, b *node) int {
+		return cmp.Or(slices.Compare(a.path[:], b.path[:]), cmp.Compare(a.ID, b.ID))
+	})
 	for i, n := range staying {
 		kind.taken[i] = rule.placeOf(n)
 	}
-	slices.SortFunc(kind.taken[:len(staying)], place.compare)
 	for i, n := range going {
 		// A drain keeps to the rule's count for each zone, which a repair need not.
 		isDrained := func(other *node) bool {
@@ -126,9 +131,9 @@ func (p *Planner) addDemands(
 	}
 }
 
-// presentAndComingHolders lists a range's nodes, with the target of a copy that has begun. That
+// presentAndComingHolders appends a range's nodes, with the target of a copy that has begun. That
 // node's fullness counts the copy already.
-func (p *Planner) presentAndComingHolders(r *rangemap.Range) (nodes []*node) {
+func (p *Planner) presentAndComingHolders(r *rangemap.Range, nodes []*node) []*node {
 	for _, replica := range r.Replicas {
 		nodes = append(nodes, p.node(replica.Node))
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"unique"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -12,20 +13,15 @@ import (
 // A place can hold at most one replica of each range. It is a domain at the level of the rule's
 // Spread or, without a Spread, a node.
 type place struct {
-	domain path
+	domain unique.Handle[path]
 	node   rangemap.NodeID
 }
 
-func (r *rule) placeOf(n *node) (p place) {
+func (r *rule) placeOf(n *node) place {
 	if r.level < 0 {
 		return place{node: n.ID}
 	}
-	copy(p.domain[:], n.path[:r.level+1])
-	return p
-}
-
-func (p place) compare(other place) int {
-	return cmp.Or(cmp.Compare(p.node, other.node), slices.Compare(p.domain[:], other.domain[:]))
+	return place{domain: n.domains[r.level]}
 }
 
 // placeRoom has the bytes that each place can take.
