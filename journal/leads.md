@@ -283,7 +283,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 | A shielded gateway that reached only one follower had no route for about 20 s. | Seen twice. |
 | Above about 7,000 gateways, Check frames come less often than the shortest lifetime, so holds might lapse. | Read. |
 | After a restore just after `node remove`, every range waited for a dead node that had newly joined. | Seen once. |
-| `raw convert` after a partial `raw drop` revives keys that the application has deleted. | Read. |
 | An unproven leader's `status` ends with "no member leads". | Seen. |
 | At level 1, `admit_client_go` comes back on if this release set it, and 92fad4cc took it away. | Read. |
 | `status` says HEALTHY while the leader's log is full, and while a server refuses its certificate files. | The first was seen. |

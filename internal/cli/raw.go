@@ -85,9 +85,9 @@ type rawConvertCmd struct {
 	// journal/every-write-has-a-timestamp.md.
 	LeaveOversized bool `help:"Leave raw the keys that are too large for a transaction."`
 	// StartOver is off because a run normally resumes the last, so turn it on to change the prefix,
-	// or after raw keys were written. Nothing was measured. See
+	// after raw keys were written, or to make lost copies again. Nothing was measured. See
 	// journal/every-write-has-a-timestamp.md.
-	StartOver bool `help:"Forget the earlier conversion. The keys that it has written stay."`
+	StartOver bool `help:"Forget the earlier conversion. Its copies stay, and deleted ones come back."`
 	rawFlags
 }
 
@@ -107,8 +107,8 @@ func (c rawConvertCmd) Run(ctx context.Context) error {
 			r.Keys-r.Left, prefix, r.Keys-r.Earlier, r.Bytes)
 		if r.Uncopied > 0 {
 			fmt.Printf("%d of the copies have since been deleted or lost. To make them again, "+
-				"run `meridian raw drop`, which spares their raw keys, and then this command.\n",
-				r.Uncopied)
+				"run `meridian raw drop`, which spares their raw keys, and then this command "+
+				"with --start-over.\n", r.Uncopied)
 		}
 	}
 	return c.run(ctx, forPeople,
@@ -139,8 +139,8 @@ func (c rawDropCmd) Run(ctx context.Context) error {
 		fmt.Printf("Dropped %d raw keys.\n", r.Keys-r.Left-r.Uncopied)
 		if r.Uncopied > 0 {
 			fmt.Printf("%d raw keys stay, because their copies are gone. If applications have "+
-				"deleted those, add --unconverted. If they were lost, `meridian raw convert` "+
-				"copies these keys again.\n", r.Uncopied)
+				"deleted those, add --unconverted. If they were lost, `meridian raw convert "+
+				"--start-over` copies all these keys again, deleted ones too.\n", r.Uncopied)
 		}
 	}
 	return c.run(ctx, forPeople,

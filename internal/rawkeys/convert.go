@@ -17,7 +17,8 @@ type Conversion struct {
 	// LeaveOversized passes over the raw keys that are too large for a transaction. Otherwise one
 	// of those is a reason to refuse.
 	LeaveOversized bool
-	// StartOver forgets an earlier conversion. The keys that it has written stay.
+	// StartOver forgets an earlier conversion. The keys that it has written stay, and those that
+	// have been deleted since are copied again.
 	StartOver bool
 }
 
@@ -118,15 +119,19 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 
 // isBoundBy says whether a record keeps this conversion from beginning afresh.
 func (how Conversion) isBoundBy(r *record) bool {
-	return r != nil && r.Stage != dropped && (!how.StartOver || r.Stage == dropping)
+	return r != nil && (!how.StartOver || r.Stage == dropping)
 }
 
 var errAnotherRun = errors.New("another run has changed the conversion meanwhile: run this again")
 
 func (how Conversion) continues(r *record) error {
 	switch {
-	case r == nil || r.Stage == dropped:
+	case r == nil:
 		return errAnotherRun
+	case r.Stage == dropped:
+		return refuse("the raw keys have been converted with the prefix %q, and dropped: to copy "+
+			"those that are left, add --start-over, which also brings back keys that "+
+			"applications have deleted", r.Prefix)
 	case r.Stage == dropping:
 		return refuse("the raw keys are being dropped: finish that with `meridian raw drop`")
 	case !bytes.Equal(r.Prefix, how.Prefix):

@@ -253,7 +253,15 @@ func TestADropKeepsTheRawKeysWhoseCopiesAreGone(t *testing.T) {
 	}
 	dropped, err := c.Drop(s.ctx, quietly)
 	labtest.Must(t, err)
-	_, err = c.Convert(s.ctx, withPrefix, quietly)
+	// An application may have meant those deletions, so a mere repeat must not undo them.
+	repeated, err := c.Convert(s.ctx, withPrefix, quietly)
+	if dropped.Uncopied > 0 {
+		expectRefusal(t, "--start-over", repeated, err)
+	}
+	if revived := len(s.copies()) - (len(s.keys) - lost); revived != 0 {
+		t.Fatalf("a repeated conversion has revived %d keys", revived)
+	}
+	_, err = c.Convert(s.ctx, rawkeys.Conversion{Prefix: []byte(prefix), StartOver: true}, quietly)
 	labtest.Must(t, err)
 	s.expectCopies(0)
 	if dropped.Uncopied != int64(lost) {

@@ -26,7 +26,8 @@ const (
 	copying  stage = "copying"
 	checked  stage = "checked"
 	dropping stage = "dropping"
-	// dropped ends a drop that has left some raw keys, so that a repeat of it is not refused.
+	// dropped ends a drop that has left some raw keys, so that a repeat of it is not refused, and
+	// a repeat of the conversion is.
 	dropped stage = "dropped"
 )
 

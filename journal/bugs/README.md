@@ -301,6 +301,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Raw keys and `DeleteRange`
 
+- [convert-after-drop-revives-keys](convert-after-drop-revives-keys.md): a repeated `raw convert` after `raw drop` brought deleted keys back.
 - [convert-overlooks-lost-copies](convert-overlooks-lost-copies.md): a repeated `raw convert` said that all bytes were checked, though a copy was gone.
 - [delete-range-half-transaction](delete-range-half-transaction.md): a DeleteRange lost acknowledged writes outside its span.
 - [delete-range-not-done](delete-range-not-done.md): `DeleteRange` of `txnkv` can return no error, and delete nothing.
