@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -85,7 +84,7 @@ func (c *Certificates) latestPair() *tls.Certificate {
 }
 
 func (c *Certificates) readAuthorities() error {
-	encoded, err := os.ReadFile(filepath.Join(c.dir, "ca.crt"))
+	encoded, err := reread.PEM(filepath.Join(c.dir, "ca.crt"))
 	if err != nil {
 		return err
 	}
@@ -97,7 +96,7 @@ func (c *Certificates) readAuthorities() error {
 
 // readPair replaces the current pair, if the one in the directory is valid.
 func (c *Certificates) readPair() error {
-	pair, err := tls.LoadX509KeyPair(
+	pair, err := reread.KeyPair(
 		filepath.Join(c.dir, "tls.crt"), filepath.Join(c.dir, "tls.key"))
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-// Package reread lets handshakes share their readings of a certificate directory.
+// Package reread reads a certificate directory, and lets handshakes share their readings of it.
 package reread
 
 import (

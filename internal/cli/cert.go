@@ -85,6 +85,27 @@ func (c certIssueCmd) checkRenewal(
 	return nil
 }
 
+// checkTrust asks before a renewal changes whom a directory trusts. The authority's own file may
+// still list a retired authority, or not yet list the next.
+func (c certIssueCmd) checkTrust(
+	ctx context.Context, authority *trust.Authority, dir string,
+) error {
+	added, dropped := authority.ChangeOfTrust(dir)
+	var changes []string
+	if len(added) > 0 {
+		changes = append(changes, "would begin to trust "+strings.Join(added, ", "))
+	}
+	if len(dropped) > 0 {
+		changes = append(changes, "would stop trusting "+strings.Join(dropped, ", "))
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return c.confirm(ctx, "%s %s, because it gets a copy of %s. Check --ca, and that file. "+
+		"Change whom it trusts?",
+		dir, strings.Join(changes, ", and "), filepath.Join(c.CA, trust.CAFile))
+}
+
 func hostsOf(cert *x509.Certificate) []string {
 	hosts := slices.Clone(cert.DNSNames)
 	for _, ip := range cert.IPAddresses {
@@ -107,9 +128,16 @@ func (c certIssueCmd) Run(ctx context.Context) error {
 	if err := c.checkRenewal(ctx, authority, out, holder); err != nil {
 		return err
 	}
+	if err := c.checkTrust(ctx, authority, out); err != nil {
+		return err
+	}
 	lifetime := time.Duration(c.Days) * 24 * time.Hour
 	if err := authority.Issue(out, holder, c.Host, lifetime); err != nil {
 		return cmdline.BadInput(err)
+	}
+	if others := authority.AlsoTrusted(); len(others) > 0 {
+		fmt.Printf("%s also trusts %s, as %s does. Take a retired authority out of both.\n",
+			out, strings.Join(others, ", "), filepath.Join(c.CA, trust.CAFile))
 	}
 	if expiry := authority.Expiry(); time.Until(expiry) < lifetime {
 		fmt.Printf("Made a certificate for %s, valid only until %s, when its authority expires. "+

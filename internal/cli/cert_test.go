@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -117,4 +118,53 @@ func TestCompletion(t *testing.T) {
 			t.Errorf("%q is completed by %q, want %q", line, got, want)
 		}
 	}
+}
+
+// This follows "Changing the authority" in docs/operating.md, but for the authority's own file.
+func TestARenewalAsksBeforeItChangesWhoIsTrusted(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir()}
+	trusted := func(dir string) string {
+		content, err := os.ReadFile(filepath.Join(s.dir, dir, "ca.crt"))
+		labtest.Must(t, err)
+		return string(content)
+	}
+	setTrusted := func(dir, content string) {
+		labtest.Must(t, os.WriteFile(filepath.Join(s.dir, dir, "ca.crt"), []byte(content), 0o600))
+	}
+	const issue = "cert issue --role admin --name ann --out ann --ca "
+	s.fails(0, "cert ca --ca old", "")
+	s.fails(0, "cert ca --ca new", "")
+	s.fails(0, issue+"old", "")
+	onlyNew := trusted("new")
+	setTrusted("new", onlyNew+trusted("old"))
+	setTrusted("ann", trusted("old")+onlyNew) // The order does not matter.
+	s.fails(cmdline.ExitRefused, issue+"old", "would stop trusting Meridian CA")
+	s.fails(0, issue+"new", "also trusts Meridian CA")
+
+	setTrusted("ann", onlyNew)
+	s.fails(cmdline.ExitRefused, issue+"new", "would begin to trust Meridian CA")
+	if trusted("ann") != onlyNew {
+		t.Error("the retired authority is trusted again")
+	}
+	s.fails(0, issue+"new --yes", "also trusts Meridian CA")
+}
+
+// Some editors put a byte order mark before a file, and `cat` then puts it amid another.
+func TestAByteOrderMarkHidesNoCertificate(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir()}
+	s.fails(0, "cert ca", "")
+	s.fails(0, "cert issue --role gateway --name gw", "")
+	files, err := filepath.Glob(filepath.Join(s.dir, "certs", "*", "*"))
+	labtest.Must(t, err)
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		labtest.Must(t, err)
+		labtest.Must(t, os.WriteFile(file, append([]byte("\ufeff"), content...), 0o600))
+	}
+	_, err = client.LoadCertificates(filepath.Join(s.dir, "certs", "gw"))
+	labtest.Must(t, err)
+	s.shows("cert show certs/gw", "^gateway gw")
+	s.fails(cmdline.ExitRefused, "cert issue --role admin --name gw", "has the key of gateway gw")
 }

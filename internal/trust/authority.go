@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/meridian/client/reread"
 	"github.com/ledgerline/meridian/internal/syncedfile"
 )
 
@@ -83,7 +84,7 @@ func holdsAuthority(dir string) bool {
 
 // OpenAuthority reads the authority in dir.
 func OpenAuthority(dir string) (*Authority, error) {
-	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
+	signer, err := reread.KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
 	if err != nil && holdsAuthority(dir) {
 		return nil, fmt.Errorf("the certificate authority in %s is unusable (%w): bring back a "+
 			"copy of it, or change the authority as docs/operating.md says", dir, err)
@@ -91,7 +92,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 		return nil, fmt.Errorf(
 			"no certificate authority in %s (%w): make one with `meridian cert ca`", dir, err)
 	}
-	trusted, err := os.ReadFile(filepath.Join(dir, CAFile))
+	trusted, err := reread.PEM(filepath.Join(dir, CAFile))
 	return &Authority{signer, trusted}, err
 }
 
@@ -133,7 +134,7 @@ func (a *Authority) Expiry() time.Time { return a.signer.Leaf.NotAfter }
 
 // IsForeignTo says whether a certificate directory trusts only other authorities.
 func (a *Authority) IsForeignTo(dir string) bool {
-	trusted, _ := os.ReadFile(filepath.Join(dir, CAFile)) // A new directory has none.
+	trusted, _ := reread.PEM(filepath.Join(dir, CAFile)) // A new directory has none.
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(trusted) {
 		return false
@@ -141,6 +142,42 @@ func (a *Authority) IsForeignTo(dir string) bool {
 	_, err := a.signer.Leaf.Verify(x509.VerifyOptions{Roots: roots})
 	_, isUnknown := errors.AsType[x509.UnknownAuthorityError](err)
 	return isUnknown
+}
+
+// ChangeOfTrust names the authorities that Issue would add to a directory's CAFile, and those that
+// it would drop. A file that is missing or damaged says nothing, and so nothing changes.
+func (a *Authority) ChangeOfTrust(dir string) (added, dropped []string) {
+	trusted, _ := reread.PEM(filepath.Join(dir, CAFile))
+	before := certificatesIn(trusted)
+	if len(before) == 0 {
+		return nil, nil
+	}
+	after := certificatesIn(a.trusted)
+	return namesExcept(after, before...), namesExcept(before, after...)
+}
+
+// AlsoTrusted names the other authorities that the directories which it issues trust.
+func (a *Authority) AlsoTrusted() []string {
+	return namesExcept(certificatesIn(a.trusted), a.signer.Leaf)
+}
+
+// certificatesIn passes over what it cannot parse, as a CertPool does.
+func certificatesIn(encoded []byte) (certs []*x509.Certificate) {
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certs = append(certs, cert)
+		}
+	}
+	return certs
+}
+
+func namesExcept(certs []*x509.Certificate, except ...*x509.Certificate) (names []string) {
+	for _, cert := range certs {
+		if !slices.ContainsFunc(except, cert.Equal) {
+			names = append(names, cert.Subject.CommonName)
+		}
+	}
+	return names
 }
 
 func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {

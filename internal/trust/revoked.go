@@ -19,6 +19,8 @@ import (
 	"time"
 
 	clientrevoked "github.com/ledgerline/meridian/client/revoked"
+
+	"github.com/ledgerline/meridian/client/reread"
 )
 
 // ErrRevoked is in the chain of an error that a revoked certificate caused.
@@ -99,7 +101,7 @@ func ReadCertificate(path string) (*x509.Certificate, Caller, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, CertFile)
 	}
-	content, err := os.ReadFile(path)
+	content, err := reread.PEM(path)
 	if err != nil {
 		return nil, Caller{}, err
 	}
