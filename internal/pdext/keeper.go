@@ -41,7 +41,15 @@ type SignedRoll struct {
 
 // OpenRoll reads a roll that a member has signed.
 func OpenRoll(identity *trust.Identity, signed []byte) (roll.Roll, error) {
-	statement, signer, err := identity.Verify(signed)
+	return parseVerifiedRoll(identity.Verify(signed))
+}
+
+// OpenRollEvenIfExpired also reads one whose signer's certificate has expired.
+func OpenRollEvenIfExpired(identity *trust.Identity, signed []byte) (roll.Roll, error) {
+	return parseVerifiedRoll(identity.VerifyEvenIfExpired(signed))
+}
+
+func parseVerifiedRoll(statement []byte, signer trust.Caller, err error) (roll.Roll, error) {
 	if err == nil && !signer.Is(trust.Member) {
 		err = fmt.Errorf("%s has signed a roll, which only a member may do", signer)
 	}

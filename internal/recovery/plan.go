@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 	"github.com/ledgerline/meridian/internal/version"
@@ -116,6 +117,25 @@ func (s Survey) hasLaterRollThan(l leadership.Log) bool {
 		}
 	}
 	return false
+}
+
+// LatestMembers returns the group that a restore should bring back. A later roll outranks the
+// backup, since the members' command lines have followed each change.
+func (s Survey) LatestMembers(backup leadership.State) (latest leadership.Members) {
+	saved := backup.MembersToRestore()
+	kept := newestOf(s.keptRolls(backup.Cluster))
+	if kept.Version == (roll.Version{}) || !isBeyond(kept.Roll, backup) {
+		return saved
+	}
+	for _, m := range kept.Members {
+		_, wasListed := backup.Members.Find(m.ID())
+		_, hadVoted := saved.Find(m.ID())
+		hasNeverStarted := wasListed && !hadVoted && m.Voter == 0
+		if !hasNeverStarted {
+			latest = append(latest, leadership.Member{Name: m.Name, Addr: m.Addr})
+		}
+	}
+	return latest
 }
 
 // Restoration plans to start again from a backup, with these members. wallMillis is the clock of
@@ -301,11 +321,11 @@ func (s Survey) plan(
 		return Plan{}, err
 	}
 	s.noteOmissions(&p)
-	p.noteLosses(call)
+	p.noteLosses(call, s.isRestore)
 	return p, nil
 }
 
-func (p *Plan) noteLosses(call rollCall) {
+func (p *Plan) noteLosses(call rollCall, isRestore bool) {
 	since := p.SourceTime.Format(time.RFC3339)
 	if p.HasRoll && call.needsNames {
 		p.caveat("Changes to rules, settings, safe points, members and storage nodes' states "+
@@ -314,8 +334,12 @@ func (p *Plan) noteLosses(call rollCall) {
 		return
 	}
 	if p.HasRoll {
-		p.caveat("Changes to rules, settings, safe points and members after %s are lost. Storage "+
-			"nodes, revocations, ranges and data are not affected.", since)
+		lost := "rules, settings, safe points and members"
+		if isRestore {
+			lost = "rules, settings and safe points" // See LatestMembers.
+		}
+		p.caveat("Changes to %s after %s are lost. Storage nodes, revocations, ranges and data "+
+			"are not affected.", lost, since)
 		return
 	}
 	p.caveat("Changes to rules, settings, members and storage nodes' states after %s are lost, "+

@@ -110,6 +110,9 @@ func (s Survey) checkPromises(c rollCall, knownGeneration uint64) error {
 				claimants = append(claimants, addr)
 			}
 		}
+		if len(claimants) > 1 && len(claimants) == len(s.Nodes) {
+			return leadership.ErrOvertaken // No thief answers for every node.
+		}
 		return fmt.Errorf("%w%s", leadership.ErrOvertaken, s.ifItLies(claimants...))
 	case len(c.unpromised) > 0 && s.failedCalls[c.unpromised[0]] != nil:
 		addr := c.unpromised[0]

@@ -35,19 +35,42 @@ type keptRoll struct {
 }
 
 // keptRolls returns the true rolls of a cluster, by the address of the node that has each.
+//
+// The last leader's certificate may have expired during the outage. Its key may then be in anyone's
+// hands, so such a roll counts only if nodes of two names show it, or if all nodes have one name.
 func (s Survey) keptRolls(cluster uint64) map[string]keptRoll {
 	rolls := map[string]keptRoll{}
+	expired := map[string][]string{} // It has the addresses that show each such roll.
 	for addr, n := range s.Nodes {
 		if n == nil || n.Cluster != cluster || n.Kept == nil || n.Kept.Signed == nil {
 			continue
 		}
-		r, err := pdext.OpenRoll(s.identity, n.Kept.Signed)
+		r, err := pdext.OpenRollEvenIfExpired(s.identity, n.Kept.Signed)
 		if err == nil && r.Cluster == cluster && !s.revoked.covers(signerOf(n.Kept.Signed)) &&
 			r.Digest == roll.DigestOf(n.Kept.Records) {
 			rolls[addr] = keptRoll{r, n.Kept.Records}
+			if _, err := pdext.OpenRoll(s.identity, n.Kept.Signed); err != nil {
+				text := string(r.Statement())
+				expired[text] = append(expired[text], addr)
+			}
+		}
+	}
+	for _, addrs := range expired {
+		if !s.areBorneOut(addrs) {
+			for _, addr := range addrs {
+				delete(rolls, addr)
+			}
 		}
 	}
 	return rolls
+}
+
+// areBorneOut says whether the nodes at these addresses have two names, or the name under which
+// every node has answered.
+func (s Survey) areBorneOut(addrs []string) bool {
+	isAnother := func(addr string) bool { return s.Holders[addr] != s.Holders[addrs[0]] }
+	return slices.ContainsFunc(addrs, isAnother) ||
+		!slices.ContainsFunc(slices.Collect(maps.Keys(s.Nodes)), isAnother)
 }
 
 // signerOf returns nil without TLS.
@@ -100,7 +123,9 @@ func (s *Survey) followRolls(ctx context.Context, dialer port.Dialer) {
 // These say why a keeper's answer does not count.
 const (
 	whyUnsigned = "its roll is not signed by a member that is still trusted; if the authority " +
-		"has been changed, put the old one back into ca.crt until the group serves"
+		"has been changed, put the old one back into ca.crt until the group serves; if the " +
+		"signer has expired, start a node of another name that has the same roll, or stop this " +
+		"one until the command has ended"
 	whyOld = "its disk was put back; give it its newest disk, or stop it"
 )
 
@@ -116,6 +141,8 @@ type rollCall struct {
 	mayLackRebuild bool
 	// witnesses are the silent keepers whose disks have not been given up.
 	witnesses []uint64
+	// unread are the witnesses and the ignored keepers. A leader will read their rolls.
+	unread []uint64
 	// needsNames says that the silent keepers could be the only ones that a removal has left.
 	needsNames bool
 	// unbelieved says, for each keeper that has answered in vain, why that was and what to do.
@@ -215,6 +242,9 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			givenUp = append(givenUp, id)
 		} else if !slices.Contains(answered, id) {
 			c.witnesses = append(c.witnesses, id)
+		}
+		if !slices.Contains(answered, id) && !s.givesUpDisk(id) {
+			c.unread = append(c.unread, id)
 		}
 	}
 	c.mayLackRebuild = len(c.newest.Judge(answered, givenUp).Missing) > 0
@@ -358,7 +388,7 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		hasHeardAll := c.IsConclusive && s.hasHeardEveryNode(p.State)
 		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
-		p.State.Records = roll.WithUnread(p.State.Records, c.newest, c.witnesses)
+		p.State.Records = roll.WithUnread(p.State.Records, c.newest, c.unread)
 	}
 	if c.mayLackRebuild {
 		p.caveat("The storage nodes %s may be the only ones that know of a later `meridian range "+

@@ -193,3 +193,25 @@ func TestARollThatBeganFromAGuessHidesNoWrite(t *testing.T) {
 		t.Error("a floor above the writes of every node still counts as a guess")
 	}
 }
+
+func TestARestoreBringsBackTheMembersOfALaterRoll(t *testing.T) {
+	grown := append(slices.Clone(members), leadership.Member{Name: "z", Addr: "h:9", Voter: 5})
+	for _, isLater := range []bool{true, false} {
+		k := newKeepers(t)
+		k.roll.Members = grown
+		for addr := range k.Nodes {
+			k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
+		}
+		saved := backup
+		saved.Members = members
+		want := grown
+		if !isLater {
+			saved.Generation = k.roll.Version.Fence.Generation + 1
+			want = members
+		}
+		got := k.LatestMembers(saved)
+		if got.String() != want.String() || got[len(got)-1].Voter != 0 {
+			t.Errorf("the group is %#v, and not %s", got, want)
+		}
+	}
+}

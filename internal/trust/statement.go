@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/asn1"
 	"fmt"
+	"time"
 
 	"github.com/ledgerline/meridian/client/statement"
 )
@@ -39,6 +40,16 @@ func (id *Identity) Sign(said []byte) (signed []byte, err error) {
 // Verify unwraps what Sign has made. It accepts the certificates that a handshake would accept now.
 // Without TLS it checks nothing, and the signer is the zero Caller.
 func (id *Identity) Verify(signed []byte) (said []byte, signer Caller, err error) {
+	return id.verify(signed, false)
+}
+
+// VerifyEvenIfExpired is like Verify, but also accepts a certificate that was good until it
+// expired. Nobody guards or revokes such a key, so the caller needs other evidence too.
+func (id *Identity) VerifyEvenIfExpired(signed []byte) (said []byte, signer Caller, err error) {
+	return id.verify(signed, true)
+}
+
+func (id *Identity) verify(signed []byte, mayHaveExpired bool) ([]byte, Caller, error) {
 	in, err := statement.Parse(signed)
 	if err != nil {
 		return nil, Caller{}, err
@@ -47,7 +58,13 @@ func (id *Identity) Verify(signed []byte) (said []byte, signer Caller, err error
 		return in.Statement, Caller{}, nil
 	}
 	leaf, err := in.Signer(func(chain []*x509.Certificate) error {
-		if err := verifyClient(chain, id.current.Load().authorities); err != nil {
+		at := time.Now()
+		for _, cert := range chain {
+			if mayHaveExpired && cert.NotAfter.Before(at) {
+				at = cert.NotAfter
+			}
+		}
+		if err := verifyClient(chain, id.current.Load().authorities, at); err != nil {
 			return err
 		}
 		return id.revoked.check(chain[0])

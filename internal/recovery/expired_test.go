@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/trust/trusttest"
+)
+
+// untilExpiry outlasts the certificates of package trusttest.
+const untilExpiry = 366 * 24 * time.Hour
+
+func TestARollOutlastsItsSignersCertificate(t *testing.T) {
+	for _, haveOneName := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newKeepers(t)
+			if haveOneName {
+				for addr := range k.Nodes {
+					k.Holders[addr] = "all"
+					k.records["placement/node/"+addr] = fmt.Appendf(nil,
+						`{"id":%s,"addr":%[1]q,"holder":"all"}`, addr)
+				}
+				k.roll.Digest = roll.DigestOf(k.records)
+				for addr := range k.Nodes {
+					k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
+				}
+			}
+			time.Sleep(untilExpiry)
+			p, err := k.Restoration(backup, members, now)
+			if err != nil || !p.IsBounded || !slices.Contains(p.Revoked, "gateway/shop") {
+				t.Errorf("the plan has forgotten what the roll says: %+v (%v)", p, err)
+			}
+		})
+	}
+}
+
+func TestOneNameCannotForgeARollWithAnExpiredKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		forged := k.roll
+		forged.Version.Serial++
+		forged.HorizonMillis += hour
+		forged.Keepers = []uint64{3}
+		forged.Former = forged.Keepers
+		k.give(t, "3", k.authority.Identity(trust.Member, "discarded"), forged)
+		time.Sleep(untilExpiry)
+		_, err := k.Restoration(backup, members, now)
+		_, isRefused := errors.AsType[*MayStillRunError](err)
+		if !isRefused || !strings.Contains(err.Error(), "expired") {
+			t.Errorf("the thief passes for a keeper: %v", err)
+		}
+		for _, addr := range []string{"1", "2"} {
+			k.Nodes[addr] = nil
+			delete(k.Holders, addr)
+		}
+		if len(k.keptRolls(backup.Cluster)) > 0 {
+			t.Error("the thief is believed while the others are silent")
+		}
+	})
+}
+
+func TestExpiryExcusesNoOtherFaultOfASigner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		k.revoked = revocationSet{"member/stolen": true}
+		signers := map[string]*trust.Identity{
+			"revoked": k.authority.Identity(trust.Member, "stolen"),
+			"a node":  k.authority.Identity(trust.Store, "store3"),
+			"foreign": trusttest.New(t).Identity(trust.Member, "a"),
+		}
+		time.Sleep(untilExpiry)
+		for fault, signer := range signers {
+			for addr := range k.Nodes {
+				k.give(t, addr, signer, k.roll)
+			}
+			if len(k.keptRolls(backup.Cluster)) > 0 {
+				t.Errorf("a signer that is %s is believed", fault)
+			}
+		}
+	})
+}
+
+func TestALeaderIsToReadTheRollOfAnIgnoredKeeper(t *testing.T) {
+	k := newKeepers(t)
+	k.Nodes["3"] = nil
+	delete(k.Holders, "3")
+	k.Ignored = []string{"store3"}
+	p, err := k.Restoration(backup, members, now)
+	unread := roll.MissedFrom(p.State.Records[roll.MissedKey]).Unread
+	if err != nil || !slices.Equal(unread, []uint64{3}) {
+		t.Errorf("the unread keepers are %v (%v)", unread, err)
+	}
+}
