@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/internal/cmdline"
@@ -25,7 +26,7 @@ type restoreCmd struct {
 	File  string `arg:"" help:"A file written by 'meridian backup'."`
 	Name  string `required:"" placeholder:"NAME" help:"The member whose directory to write."`
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
-	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
+	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the latest that the backup or the storage nodes know of)."`
 	generationFlags
 	cmdline.CertsFlag
 	JSONFlag
@@ -45,7 +46,11 @@ Do not run 'meridian init'.
 }
 
 func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
-	backup, peers, err := c.check(m)
+	return explainInterruption(ctx, c.run(ctx, m), "the restore is not done")
+}
+
+func (c restoreCmd) run(ctx context.Context, m *machine.Machine) error {
+	backup, given, err := c.check(m)
 	if err != nil {
 		return cmdline.BadInput(err)
 	}
@@ -63,13 +68,18 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	dialer := port.Dialer{Machine: m, Identity: id}
 	var answers recovery.Survey
+	var peers leadership.Members
 	survey := func() (recovery.Plan, error) {
-		members := slices.Concat(backup.Members, peers).Addrs()
+		members := slices.Concat(backup.Members, given).Addrs()
 		nodes := append(registry.NodeAddrs(backup.Records), c.Stores...)
 		dial.AwaitLookups(ctx, slices.Concat(members, nodes))
 		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		if ctx.Err() != nil {
 			return recovery.Plan{}, ctx.Err() // Those that have not answered yet may be running.
+		}
+		peers, err = c.group(given, answers.LatestMembers(backup), backup.MembersToRestore())
+		if err != nil {
+			return recovery.Plan{}, cmdline.BadInput(err)
 		}
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err == nil && !c.AcceptSlowClocks {
@@ -87,7 +97,20 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 			plan, err = survey() // The operator may have taken long to answer, so ask again.
 		}
 	}
-	if err == nil && !c.DryRun && plan.HasRoll {
+	if err != nil {
+		return err
+	}
+	latest := answers.LatestMembers(backup)
+	if c.DryRun {
+		return c.report(plan, latest)
+	}
+	// The keepers' promises void every earlier restore, so the directory must be ours by then.
+	dir, err := member.LockEmpty(m, c.Data, c.Name)
+	if err != nil {
+		return cmdline.BadInput(err)
+	}
+	defer dir.Close()
+	if plan.HasRoll {
 		generation := plan.Generation
 		promising, cancel := context.WithTimeout(ctx, recovery.PromiseTimeout)
 		defer cancel()
@@ -96,23 +119,48 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 				return again.PromisedRestoration(backup, peers, m.Wall().UnixMilli(), generation)
 			})
 	}
-	if err == nil && !c.DryRun && plan.Wait > 0 {
+	if errors.Is(err, leadership.ErrOvertaken) {
+		return cmdline.Refused(err)
+	}
+	if err == nil && plan.Wait > 0 {
 		err = outwait(ctx, dialer, answers, plan)
 	}
-	if err == nil && !c.DryRun {
-		err = member.Restore(m, c.Data, c.Name, plan.State)
+	if err == nil {
+		err = dir.Restore(plan.State)
 	}
-	if err == nil && !c.DryRun {
+	if err == nil {
 		err = revocation.Seed(c.Data, plan.State.Records)
 	}
 	if err != nil {
 		return err
 	}
-	return c.report(plan)
+	return c.report(plan, latest)
+}
+
+// group returns --peers if that was given. Otherwise it prefers the latest group to the backup's.
+func (c restoreCmd) group(given, latest, saved leadership.Members) (leadership.Members, error) {
+	for _, peers := range []leadership.Members{given, latest, saved} {
+		if c.checkListed(peers) == nil {
+			return peers, nil
+		}
+	}
+	return nil, c.checkListed(latest)
+}
+
+func (c restoreCmd) checkListed(peers leadership.Members) error {
+	if _, listed := peers.Find(leadership.IDOf(c.Name)); !listed {
+		return fmt.Errorf(
+			"--name %s is not in the group %s: name one of those, or give --peers", c.Name, peers)
+	}
+	return nil
 }
 
 // outwait waits as a plan says. It fails if the keepers have promised a later one meanwhile.
 func outwait(ctx context.Context, dialer port.Dialer, s recovery.Survey, plan recovery.Plan) error {
+	if plan.Wait >= time.Second {
+		fmt.Fprintf(os.Stderr, "Waiting %v, until the old group's timestamps are in the past.\n",
+			plan.Wait.Round(time.Second))
+	}
 	hasWaited := machine.Sleep(ctx, plan.Wait)
 	if hasWaited && plan.HasRoll && s.AskAgain(ctx, dialer).HasOvertaken(plan.State) {
 		return cmdline.Refused(errors.New("another recovery or restore has voided " +
@@ -122,7 +170,7 @@ func outwait(ctx context.Context, dialer port.Dialer, s recovery.Survey, plan re
 }
 
 // check validates the backup, the flags and the directory, before any process is asked or anything
-// is written. It returns the backup and the new group.
+// is written. It returns the backup and --peers, which may be empty.
 func (c restoreCmd) check(
 	m *machine.Machine,
 ) (backup leadership.State, peers leadership.Members, err error) {
@@ -139,21 +187,19 @@ func (c restoreCmd) check(
 	if err != nil {
 		return backup, nil, fmt.Errorf("%s %w", c.File, err)
 	}
-	peers = backup.MembersToRestore()
 	if c.Peers != "" {
 		peers, err = leadership.ParseMembers(c.Peers)
 		if err := cmp.Or(err, CheckReachable(peers)); err != nil {
 			return backup, nil, fmt.Errorf("--peers: %w", err)
 		}
-	}
-	if _, listed := peers.Find(leadership.IDOf(c.Name)); !listed {
-		return backup, nil, fmt.Errorf(
-			"--name %s is not in the group %s: name one of those, or give --peers", c.Name, peers)
+		if err := c.checkListed(peers); err != nil {
+			return backup, nil, err
+		}
 	}
 	return backup, peers, member.CheckEmpty(m, c.Data)
 }
 
-func (c restoreCmd) report(plan recovery.Plan) error {
+func (c restoreCmd) report(plan recovery.Plan, latest leadership.Members) error {
 	if c.JSON {
 		return PrintJSON(plan)
 	}
@@ -161,7 +207,12 @@ func (c restoreCmd) report(plan recovery.Plan) error {
 	if c.DryRun || c.Yes {
 		printPlan(os.Stdout, plan)
 	}
+	if c.Peers == "" && !slices.Equal(latest, plan.State.Members) {
+		fmt.Printf("%s had left the group, which was %s. So this restores the backup's members.\n",
+			c.Name, latest)
+	}
 	if c.DryRun {
+		fmt.Printf("The group would be %s.\n", plan.State.Members)
 		return nil
 	}
 	fmt.Printf("Wrote %s. The group serves once all of these run, "+

@@ -93,17 +93,28 @@ func StoredState(m *machine.Machine, dir string) (leadership.State, error) {
 	return first.Log.Last(), nil
 }
 
-// Restore writes a founding log with this state into an empty directory. A group forms from it once
-// all of the state's members have started.
-func Restore(m *machine.Machine, dir, name string, state leadership.State) error {
+// EmptyDir is an empty data directory that this process has locked.
+type EmptyDir struct{ disk *disk }
+
+// LockEmpty makes a directory if it is missing, and keeps members out of it until Close.
+func LockEmpty(m *machine.Machine, dir, name string) (EmptyDir, error) {
 	d, err := openDisk(m, dir, name)
 	if err != nil {
-		return err
+		return EmptyDir{}, err
 	}
-	defer d.close()
 	if err := CheckEmpty(m, dir); err != nil {
-		return err
+		d.close()
+		return EmptyDir{}, err
 	}
-	d.log = leadership.Founding(state)
-	return d.rewrite()
+	return EmptyDir{d}, nil
 }
+
+// Restore writes a founding log with this state. A group forms from it once all of the state's
+// members have started.
+func (e EmptyDir) Restore(state leadership.State) error {
+	e.disk.log = leadership.Founding(state)
+	return e.disk.rewrite()
+}
+
+// Close releases the directory.
+func (e EmptyDir) Close() { e.disk.close() }
