@@ -122,7 +122,8 @@ groups:
           summary: "The moves of {{ $value }} ranges cannot begin: {{ $labels.cause }}."
           runbook: docs/runbooks.md#meridianmoveswaiting
       - alert: MeridianZoneSilent
-        expr: max by (zone) (meridian_zone_silent) == 1
+        # It does not fire while all of the zone's silent nodes are in maintenance.
+        expr: max by (zone) (meridian_zone_silent) == 1 unless on (zone) min by (zone) (meridian_node_in_maintenance and meridian_node_silent == 1) == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -51,6 +51,23 @@ tests:
             exp_annotations:
               summary: Storage node 4 keeps falling silent or crashing.
               runbook: docs/runbooks.md#meridianstoragenodeflapping
+  - name: a zone that is off under maintenance pages only once that has ended
+    interval: 1m
+    input_series:
+      - {series: 'meridian_zone_silent{zone="east"}', values: 1x20}
+      - {series: 'meridian_node_silent{node="1", zone="east"}', values: 1x20}
+      - {series: 'meridian_node_silent{node="2", zone="east"}', values: 1x20}
+      - {series: 'meridian_node_in_maintenance{node="1", zone="east"}', values: 1x20}
+      - {series: 'meridian_node_in_maintenance{node="2", zone="east"}', values: 1x10 0x10}
+    alert_rule_test:
+      - {alertname: MeridianZoneSilent, eval_time: 9m}
+      - alertname: MeridianZoneSilent
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: page, zone: east}
+            exp_annotations:
+              summary: Zone east is silent.
+              runbook: docs/runbooks.md#meridianzonesilent
   - name: a member is awaited only while nobody leads
     interval: 15s
     input_series:

@@ -69,8 +69,14 @@ func (l *Leader) checkKeepersCanStay(m *rangemap.Map, ids []rangemap.NodeID) err
 			staying = append(staying, uint64(n.ID))
 		}
 	}
+	quorums := l.keeperQuorums()
+	for _, quorum := range quorums {
+		staying = slices.DeleteFunc(staying, func(node uint64) bool {
+			return slices.Contains(quorum.Machines, node) && l.isUnreached(node)
+		})
+	}
 	loss := outage.Loss{IsDown: func(node uint64) bool { return !slices.Contains(staying, node) }}
-	if len(staying) < 2 && slices.ContainsFunc(l.keeperQuorums(), loss.Stops) {
+	if len(staying) < 2 && slices.ContainsFunc(quorums, loss.Stops) {
 		return errTooFewKeepers
 	}
 	return nil
@@ -85,7 +91,7 @@ func (l *Leader) QuorumNeeding(id rangemap.NodeID) (*outage.Quorum, error) {
 	}
 	loss := q.Faults.And(func(node uint64) bool { return q.Nodes[node].IsInMaintenance })
 	for _, quorum := range q.All {
-		if slices.Contains(quorum.Machines, uint64(id)) && loss.Stops(quorum) {
+		if slices.Contains(quorum.Machines, uint64(id)) && loss.Stops(l.reachedIn(quorum)) {
 			return &quorum, nil
 		}
 	}

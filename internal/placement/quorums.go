@@ -76,6 +76,20 @@ func (l *Leader) failsAsKeeper(node uint64) bool {
 	return failing != nil && slices.Contains(*failing, node)
 }
 
+// reachedIn leaves out of a quorum the keepers that have yet to answer this leader. Those count as
+// failing only after some seconds, and maintenance must not rely on them meanwhile.
+func (l *Leader) reachedIn(quorum outage.Quorum) outage.Quorum {
+	if quorum.Of == outage.Keepers {
+		quorum.Machines = slices.DeleteFunc(slices.Clone(quorum.Machines), l.isUnreached)
+	}
+	return quorum
+}
+
+func (l *Leader) isUnreached(node uint64) bool {
+	reached := l.reachedKeepers.Load()
+	return reached == nil || !slices.Contains(*reached, node)
+}
+
 // findNeeds needs the map lock.
 func (l *Leader) findNeeds(m *rangemap.Map) outage.Needs {
 	replicas := outage.Replicas{}
@@ -107,6 +121,13 @@ func (s *Service) Needs(fence leadership.Fence) (needs outage.Needs, isKnown boo
 func (s *Service) NoteFailingKeepers(fence leadership.Fence, nodes []uint64) {
 	if l := s.leaderOf(fence); l != nil {
 		l.failingKeepers.Store(&nodes)
+	}
+}
+
+// NoteReachedKeepers takes the nodes that have answered the roll's calls in the term of that fence.
+func (s *Service) NoteReachedKeepers(fence leadership.Fence, nodes []uint64) {
+	if l := s.leaderOf(fence); l != nil {
+		l.reachedKeepers.Store(&nodes)
 	}
 }
 

@@ -50,6 +50,11 @@ func TestMaintenanceIsRefusedIfNobodyCouldTakeOverTheRoll(t *testing.T) {
 	keepers := []uint64{4, 5, 6}
 	ledger, _ := json.Marshal(roll.Ledger{Latest: roll.Roll{Former: keepers, Keepers: keepers}})
 	labtest.Must(t, a.Term().Commit(g.ctx, map[string][]byte{roll.LedgerKey: ledger}))
+	a.service.NoteReachedKeepers(a.leader().Fence(), []uint64{4, 5})
+	if err := a.leader().Maintain(g.ctx, time.Hour, 4); !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("maintenance beside a keeper that has yet to answer gives %v", err)
+	}
+	a.service.NoteReachedKeepers(a.leader().Fence(), keepers)
 	a.service.NoteFailingKeepers(a.leader().Fence(), []uint64{6})
 	if err := a.leader().Maintain(g.ctx, time.Hour, 4); !errors.Is(err, placement.ErrRefused) {
 		t.Errorf("maintenance beside a keeper that stores nothing gives %v", err)

@@ -253,6 +253,16 @@ func (p *Publisher) Failing(now time.Duration) (nodes []uint64) {
 	return sortedSet(nodes)
 }
 
+// Reached returns the nodes that have answered a call in this term.
+func (p *Publisher) Reached() (nodes []uint64) {
+	for id, c := range p.contacts {
+		if c.hasAnswered {
+			nodes = append(nodes, id)
+		}
+	}
+	return sortedSet(nodes)
+}
+
 func (p *Publisher) contact(id uint64) *contact {
 	if p.contacts[id] == nil {
 		p.contacts[id] = new(contact)

@@ -520,6 +520,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [losable-zone-stops-all-ranges](losable-zone-stops-all-ranges.md): `status` says that any zone can be lost, and losing the large one stops every range for 10 s.
 - [lowered-rule-skips-prompt](lowered-rule-skips-prompt.md): `rule set --spread Rack` deleted replicas without asking.
 - [maintenance-beside-cut-link](maintenance-beside-cut-link.md): maintenance is granted although the other replicas cannot reach each other.
+- [maintenance-just-after-election](maintenance-just-after-election.md): a new leader granted maintenance beside a keeper that it could not call.
 - [maintenance-moves-keepers-to-one-zone](maintenance-moves-keepers-to-one-zone.md): maintenance in one zone gives another most keepers, and its loss then stops timestamps.
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.

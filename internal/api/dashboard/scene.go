@@ -34,12 +34,13 @@ type Node struct {
 	Replicas      int             `json:"replicas"`
 	Leaders       int             `json:"leaders"`
 	// KeysPerS counts the reads that it serves as leader, and the writes to all its replicas.
-	KeysPerS  int64         `json:"keys_per_s"`
-	Latency   time.Duration `json:"-"`
-	CopiesIn  int           `json:"copies_in"`
-	CopiesOut int           `json:"copies_out"`
-	Trouble   planner.Cause `json:"trouble,omitempty"`
-	Silent    bool          `json:"silent,omitempty"`
+	KeysPerS    int64         `json:"keys_per_s"`
+	Latency     time.Duration `json:"-"`
+	CopiesIn    int           `json:"copies_in"`
+	CopiesOut   int           `json:"copies_out"`
+	Trouble     planner.Cause `json:"trouble,omitempty"`
+	Silent      bool          `json:"silent,omitempty"`
+	Maintenance bool          `json:"-"`
 }
 
 // Look fills in the scene. It is a Look function.
@@ -77,6 +78,7 @@ func (s *Scene) Look(rangeMap *rangemap.Map, plan *planner.Planner, now time.Dur
 			CopiesOut:     n.Stats.CopiesOut,
 			Trouble:       trouble,
 			Silent:        silent,
+			Maintenance:   n.Maintenance,
 		})
 		if silent && n.Totals.Replicas > 0 {
 			away = n

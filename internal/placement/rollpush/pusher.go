@@ -93,6 +93,7 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 	for {
 		publisher.Want(p.wanted(term))
 		p.placing.NoteFailingKeepers(term.Fence(), publisher.Failing(p.dialer.Machine.Now()))
+		p.placing.NoteReachedKeepers(term.Fence(), publisher.Reached())
 		state := p.member.State()
 		var commit map[string][]byte
 		var calls []roll.Call

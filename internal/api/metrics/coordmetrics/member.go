@@ -105,6 +105,8 @@ func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Sour
 			labels := []string{"node", fmt.Sprint(n.ID), "zone", n.Zone, "rack", n.Rack}
 			s.Flag("node_silent", "Whether a storage node has stopped reporting.",
 				n.Silent, labels...)
+			s.Flag("node_in_maintenance", "Whether a storage node is in maintenance.",
+				n.Maintenance, labels...)
 			s.Flag("node_flapping", "Whether a storage node keeps falling silent or crashing.",
 				n.Trouble == planner.Flapping, labels...)
 			s.Gauge("node_used_bytes", "What a storage node holds.",
