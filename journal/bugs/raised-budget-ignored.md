@@ -1,6 +1,6 @@
 # raised-budget-ignored: a drain keeps a mistyped copy rate after the setting has been corrected
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** A copy keeps the rate that it reserved. `lendIdleBudget` (internal/placement/planner/supervise.go) raises that only for a repair, or to outpace writes. `followProgress` lets a copy that advances go on without a deadline. This was read.
 
-**A fix, not yet tried.** When a budget rises, give running copies at least a new slot's rate, as `restoreAdoptedRates` does for adopted ones. Moves for rules, balance and full disks, and moves by hand, share the code. Raise it through the accounts, or the hard limits would be exceeded.
+**Fix.** In each round, `topUpRates` gives every running copy the rate that a new one would get, as far as its five accounts have that free. Only adopted copies got this before.
+Two relatives are mended with it. A copy follows when the last limit on rates is lifted. And a copy that is confined for having lasted 10 minutes, as one at a mistyped rate would be, rises to its share of the new budget.
 
-**Test.** `TestRaisedBudgetIgnored`, which is marked as expected to fail.
+**Cost.** A copy that began below a slot's rate now takes freed budget before a waiting copy does. A lowered budget still binds only later copies.
+
+**Test.** `TestARunningCopyFollowsARaisedBudget`.

@@ -42,7 +42,7 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 		{"largest range", "budget.go", "max(a.limit.BytesInFlight, rangeBytes)",
 			"a.limit.BytesInFlight",
 			"TestLargeCopyIsChargedInFullAfterAFailover", "budget breaches"},
-		{"rate of an adopted copy", "planner.go", "p.restoreAdoptedRates()", "",
+		{"rate of an adopted copy", "planner.go", "p.topUpRates()", "",
 			"TestFailoversDoNotStarveThrottledCopies", "crowd the budget"},
 		{"throttling of an adopted copy", "throttle.go", "m.Reason.Cause == Adopted", "false",
 			"TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow", "starved"},

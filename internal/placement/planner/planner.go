@@ -188,7 +188,7 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 	p.reviewDue()
 	p.continueScan()
 
-	p.restoreAdoptedRates()
+	p.topUpRates()
 	if !p.nodes.mostlySilent || slices.ContainsFunc(p.nodes.all, p.isLongSilent) {
 		p.serveQueues()
 	}

@@ -146,10 +146,17 @@ func (p *Planner) confineRate(m *move) {
 		return
 	}
 	r.BytesPerS = m.BytesPerS
-	for _, a := range r.accounts[1:] {
-		m.BytesPerS = min(m.BytesPerS, max(a.limit.BytesPerS/r.parts, 1))
-	}
+	m.BytesPerS = min(m.BytesPerS, r.confinedBytesPerS())
 	if m.BytesPerS < r.BytesPerS {
 		r.lowersAt = p.now + grantLapsesWithin
 	}
+}
+
+// confinedBytesPerS is a long copy's share of the accounts that other senders use too.
+func (r *reservation) confinedBytesPerS() int64 {
+	share := int64(unbounded)
+	for _, a := range r.accounts[1:] {
+		share = min(share, max(a.limit.BytesPerS/r.parts, 1))
+	}
+	return share
 }

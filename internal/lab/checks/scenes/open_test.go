@@ -16,11 +16,6 @@ func TestQuietGatewayStaysAbroad(t *testing.T) {
 	play(t, "quiet-gateway-stays-abroad")
 }
 
-func TestRaisedBudgetIgnored(t *testing.T) {
-	knownbug.Expect(t, "raised-budget-ignored", "FAULT: ")
-	play(t, "raised-budget-ignored")
-}
-
 func TestStockStartBesideCutRelay(t *testing.T) {
 	knownbug.Expect(t, "stock-start-beside-cut-relay", "FAULT: ")
 	play(t, "stock-start-beside-cut-relay")
