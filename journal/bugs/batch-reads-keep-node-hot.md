@@ -1,6 +1,6 @@
 # batch-reads-keep-node-hot: a range that is read in batches is split at its edge, and its node stays hot
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 92fad4cc, by a model.
 
@@ -10,6 +10,9 @@
 
 **Cause.** `mvcc.Load.Position` (internal/store/mvcc/access.go) is only the first key that a request touched, which is a batch's lowest. `traffic.Meter.Add` samples that, and `BusiestMiddle` splits at the samples' median. For 20 keys that is about 3% into the range. After three such splits, `worthSplitting` (internal/placement/planner/heat.go) takes the load for one hot key. It gives up for as long as the heat lasts. Read, and the bounds agree.
 
-**A fix, not yet tried.** The split key must halve the keys that are served. Sample among all of a request's keys, weighted by their number. Raising `maxUselessSplits` would only make more slivers. Writes of many keys and long scans are sampled in the same way.
+**Fix.** A request's position is now drawn at random from all that it touches, and the meter gives it as many places in its sample as its keys deserve.
+So the split key halves the keys that are served, for batched writes and scans too. Raising `maxUselessSplits` would only have made more slivers.
 
-**Test.** `TestBatchReadsKeepNodeHot`, which is marked as expected to fail.
+**Cost.** One random number for each key that is read or written. It was not measured.
+
+**Test.** `TestTheSplitKeyHalvesTheKeysThatAreServed`.

@@ -28,8 +28,28 @@ const (
 type Totals struct {
 	ReadKeys, ReadBytes, WriteKeys, WriteBytes uint64
 	Requests                                   int
-	// samples is a reservoir sample of the positions that requests touched.
+	// samples is a reservoir sample of the positions that requests touched, of which there were
+	// touched in all.
 	samples [][]byte
+	touched int
+}
+
+// sample offers a position that stands for all the keys of its request. The planner goes by keys,
+// so a batch must weigh as much as that many single requests.
+func (t *Totals) sample(position []byte, keys int) {
+	kept := func() []byte { return bytes.Clone(mvcc.Shorten(position)) }
+	for ; keys > 0 && len(t.samples) < MaxSamples; keys-- {
+		t.samples = append(t.samples, kept())
+		t.touched++
+	}
+	t.touched += keys
+	// The request gets its share of the places, rounded up or down at random.
+	places := (keys*MaxSamples + rand.IntN(t.touched)) / t.touched
+	for i := range places {
+		j := i + rand.IntN(MaxSamples-i)
+		t.samples[j] = t.samples[i]
+		t.samples[i] = kept()
+	}
 }
 
 // Meter counts clients' requests. It is safe for concurrent use.
@@ -68,10 +88,8 @@ func (m *Meter) Add(id uint64, read, written mvcc.Load, took time.Duration) {
 		position = written.Position
 	}
 	t.Requests++
-	if len(t.samples) < MaxSamples {
-		t.samples = append(t.samples, bytes.Clone(mvcc.Shorten(position)))
-	} else if i := rand.IntN(t.Requests); i < MaxSamples {
-		t.samples[i] = bytes.Clone(mvcc.Shorten(position))
+	if position != nil {
+		t.sample(position, max(read.Keys+written.Keys, 1))
 	}
 }
 
@@ -153,8 +171,8 @@ func (m *Meter) Total() (sum Totals) {
 	return sum
 }
 
-// BusiestMiddle is the bound that comes nearest to halving a range's requests, or nil if all went
-// to one key.
+// BusiestMiddle is the bound that comes nearest to halving the keys that a range has served, or nil
+// if they were all the same.
 func (t Totals) BusiestMiddle(inside func(position []byte) bool) (middle []byte) {
 	var bounds [][]byte
 	for _, position := range t.samples {
