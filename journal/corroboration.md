@@ -35,7 +35,7 @@ more nodes. Nodes that share one certificate are one party.
 | one of its replicas holds exactly what is claimed, term and leader included | any split, merge, election or change of replicas |
 | most of its other voters hold nothing that the claim would displace, or were removed; or were given up for good, if the reporter is one of its replicas or none objects | the range moved while the coordinator was not listening |
 | its leader has been silent for 5 s, and a second node of the claimed range holds it | the same, with the old nodes dead |
-| its leader has been silent for 5 s, and the reporter was one of its two voters | a range that shrank to one replica |
+| its leader has been silent for 5 s, and the reporter was one of its two voters, not counting those that say that they were removed | a range that shrank to one replica |
 
 A node that is asked about a claim against a range that it leads reports that range at once, which
 restarts the 5 s of silence in those rules. A split leaves half of its keys without a route for a

@@ -1283,3 +1283,8 @@ They now have the other voter count as silent, and so watch the first, with the 
 
 `TestARollingUpgradeARollbackAndFinalizingUnderLoad` failed once, when the leader handed over to a nearer member 17 ms after `upgrade finalize` had arrived. The command rightly said that its outcome was unknown.
 The upgrade tests now repeat a command after that answer, and after no other. Neither change has had a second reading.
+
+## A range that shrank to one replica
+
+`TestARangeThatShrankUnseenToOneReplicaGetsIn` had the removed node answer `Unaffected`. It now answers `Left`, as such a node does since [the fix](bugs/only-replica-gets-no-route.md).
+The old answers are also what a thief can bring about, so `TestOneEmptyVoterDoesNotLetAnotherClaimToBeAlone` now demands that they change no route. This awaits its second reading.

@@ -40,6 +40,9 @@ const (
 	Holds
 	// Unaffected means that the node has no replica that the report would displace.
 	Unaffected
+	// Left means that the node once had a replica of the range, which was removed. It comes just
+	// before the verdict Unaffected, since an older coordinator knows only that.
+	Left
 )
 
 // Answer is a node's verdict on the request with the same number.

@@ -199,9 +199,11 @@ func (co *corroboration) givesWay(
 	// The range may have moved away from all its old replicas, which are dead or have not heard of
 	// that. Then one of the new replicas must confirm the claim, and the old leader must be silent.
 	// A range that has shrunk from two voters to one has nobody left to confirm it, so silence is
-	// enough.
+	// enough. A route may have had more voters, if those say that they were removed.
 	_, reporterWasThere := route.On(c.reporter)
-	leftAlone := reporterWasThere && len(b.voters) == 1
+	hasLeft := func(node rangemap.NodeID) bool { return slices.Contains(c.left, node) }
+	leftAlone := reporterWasThere && (len(b.voters) == 1 ||
+		(route.ID == c.report.ID && len(slices.DeleteFunc(b.voters, hasLeft)) == 1))
 	return silence >= askedSilence && (co.confirmedByOneOf(c.report.Replicas, c) || leftAlone)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -229,12 +228,27 @@ func TestARangeThatMovedUnseenGetsInWhenItsOldReplicasAreSilent(t *testing.T) {
 
 // Node 3 has missed its removal, and keeps its replica until the route leaves it out.
 func TestARangeThatShrankUnseenToOneReplicaGetsIn(t *testing.T) {
-	knownbug.Expect(t, "only-replica-gets-no-route", "the only replica has got no route")
 	if seeded.Replayed(t) {
 		return
 	}
+	if !onlyReplicaGetsIn(t, pdext.Left) {
+		t.Error("the only replica has got no route")
+	}
+}
+
+// Node 2 may only have missed the split that made the range.
+func TestOneEmptyVoterDoesNotLetAnotherClaimToBeAlone(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	if onlyReplicaGetsIn(t, pdext.Unaffected) {
+		t.Error("one node has taken the route from a replica that contradicts it")
+	}
+}
+
+func onlyReplicaGetsIn(t *testing.T, ofNode2 pdext.Verdict) bool {
 	f := newFleet(t, true)
-	f.answers(2, pdext.Unaffected)
+	f.answers(2, ofNode2)
 	f.answers(3, pdext.Contradicts)
 	alone := report(200, "g", "p", 3, 10)
 	alone.Region.Peers = alone.Region.Peers[:1]
@@ -242,10 +256,10 @@ func TestARangeThatShrankUnseenToOneReplicaGetsIn(t *testing.T) {
 		shrunk := f.report(alone)
 		f.clock.sleep(time.Second)
 		if f.has(shrunk) {
-			return
+			return true
 		}
 	}
-	t.Error("the only replica has got no route")
+	return false
 }
 
 func TestARangeThatStillReportsKeepsItsRouteAgainstTwoStrangers(t *testing.T) {

@@ -3,6 +3,8 @@ package store
 import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/engine"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A node with a stolen certificate could report false routes. So the coordinator lets no report
@@ -17,6 +19,10 @@ func (n *node) answerCorroborationRequests(requests []pdext.CorroborationRequest
 	for _, q := range requests {
 		if len(n.reports.answers) < maxAnswers {
 			answer := pdext.Answer{Number: q.Number, Verdict: n.verdictOn(&q.Range)}
+			if answer.Verdict == pdext.Unaffected && hasLeftAlone(&q.Range, n.disk) {
+				left := pdext.Answer{Number: q.Number, Verdict: pdext.Left}
+				n.reports.answers = append(n.reports.answers, left)
+			}
 			n.reports.answers = append(n.reports.answers, answer)
 		}
 	}
@@ -56,4 +62,14 @@ func (n *node) verdictOn(claimed *rangemap.Range) pdext.Verdict {
 		}
 	}
 	return verdict
+}
+
+// hasLeftAlone says that a range claims to have a single replica, and that a tombstone here names
+// that replica's node as one that stayed. A node that only missed the range's split has none.
+func hasLeftAlone(claimed *rangemap.Range, disk *engine.Disk) bool {
+	if len(claimed.Replicas) != 1 {
+		return false
+	}
+	_, stayed := disowns(wire.Message{Range: uint64(claimed.ID)}, disk, true)
+	return hasNode(stayed, uint64(claimed.Replicas[0].Node))
 }

@@ -1,0 +1,37 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
+)
+
+func TestOnlyANodeThatWasRemovedFromARangeSaysThatItLeft(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	c.lead(key, 1)
+	c.shrink(key, 2)
+	c.shrink(key, 3)
+	c.await("the replicas are destroyed", c.replicasMatchRoutes)
+	question := pdext.CorroborationRequest{Range: pdext.RangeOf(c.routeTo(key).Region)}
+	for h, want := range map[*host][]pdext.Answer{
+		c.hosts[1]: {{Verdict: pdext.Left}, {Verdict: pdext.Unaffected}},
+		c.hosts[2]: {{Verdict: pdext.Left}, {Verdict: pdext.Unaffected}},
+		c.hosts[3]: {{Verdict: pdext.Unaffected}},
+	} {
+		var got []pdext.Answer
+		h.inspect(func(n *node) {
+			n.answerCorroborationRequests([]pdext.CorroborationRequest{question})
+			got = n.reports.answers
+			n.reports.answers = nil
+		})
+		if !slices.Equal(got, want) {
+			t.Errorf("node %d answers %v, want %v", h.id(), got, want)
+		}
+	}
+}
