@@ -132,6 +132,9 @@ type HeartbeatReply struct {
 	Leaders guidance.Encoded
 	// CatchUpBytesPerS limits all the node's copies to lagging voters together, unless it is 0.
 	CatchUpBytesPerS uint64
+	// CatchUpBytesOut and CatchUpBytesIn limit the size of those that it sends and receives at a
+	// time, unless they are 0.
+	CatchUpBytesOut, CatchUpBytesIn uint64
 	// VotersBehind counts the ranges whose voter on the node is missing, or has yet to catch up.
 	VotersBehind uint64
 }
@@ -150,6 +153,9 @@ func (r HeartbeatReply) Encode() []byte {
 	if r.CatchUpBytesPerS != 0 {
 		unknown = append(unknown, field(catchUpRateField, r.CatchUpBytesPerS)...)
 	}
+	if r.CatchUpBytesOut != 0 || r.CatchUpBytesIn != 0 {
+		unknown = append(unknown, field(catchUpBytesField, r.CatchUpBytesOut, r.CatchUpBytesIn)...)
+	}
 	if r.VotersBehind != 0 {
 		unknown = append(unknown, field(votersBehindField, r.VotersBehind)...)
 	}
@@ -161,6 +167,7 @@ const (
 	leadersDigestField   protowire.Number = 7980
 	leadersField         protowire.Number = 7981
 	catchUpRateField     protowire.Number = 7982
+	catchUpBytesField    protowire.Number = 7984
 	votersBehindField    protowire.Number = 7989
 )
 
@@ -171,7 +178,8 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 		unknown = answer.XXX_unrecognized
 	}
 	leaders, _ := find(unknown, leadersField)
-	var refusesClientGo, catchUpBytesPerS, votersBehind uint64
+	var refusesClientGo, catchUpBytesPerS, votersBehind, bytesOut, bytesIn uint64
+	read(unknown, catchUpBytesField, &bytesOut, &bytesIn)
 	read(unknown, votersBehindField, &votersBehind)
 	read(unknown, catchUpRateField, &catchUpBytesPerS)
 	read(unknown, refusesClientGoField, &refusesClientGo)
@@ -184,6 +192,8 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 		Seating:          seatingIn(unknown),
 		Leaders:          leaders,
 		CatchUpBytesPerS: catchUpBytesPerS,
+		CatchUpBytesOut:  bytesOut,
+		CatchUpBytesIn:   bytesIn,
 		VotersBehind:     votersBehind,
 	}
 }

@@ -43,6 +43,8 @@ var (
 		Seating:          someSeating,
 		Leaders:          []byte("{}"),
 		CatchUpBytesPerS: 7,
+		CatchUpBytesOut:  8,
+		CatchUpBytesIn:   9,
 		VotersBehind:     8,
 	}
 	wholeRegistration = Registration{

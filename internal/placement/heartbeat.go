@@ -59,6 +59,9 @@ func (l *Leader) addGuidance(reply *pdext.HeartbeatReply, h pdext.Heartbeat) {
 			return
 		}
 		reply.CatchUpBytesPerS = uint64(l.planner.CatchUpBytesPerS(h.From()))
+		out, in := l.planner.CatchUpBytesInFlight(h.From())
+		reply.CatchUpBytesOut = uint64(out)
+		reply.CatchUpBytesIn = uint64(in)
 		if h.MaxFormatLevel > 1 {
 			reply.Leaders = l.planner.LeaderGuidance(h.LeadersDigest)
 		}

@@ -40,6 +40,15 @@ type catchUps struct {
 	// limiter is safe to use outside the loop.
 	limiter       *rate.Limiter
 	sending, most int
+	out, in       bytesInFlight
+}
+
+// bytesInFlight is the size of the paced copies in one direction. The limit 0 stands for none.
+type bytesInFlight struct{ used, limit uint64 }
+
+// admits lets a copy of any size run alone, or its voter could never catch up.
+func (b bytesInFlight) admits(bytes uint64) bool {
+	return b.limit == 0 || b.used == 0 || (b.used <= b.limit && bytes <= b.limit-b.used)
 }
 
 func newCatchUps() catchUps {

@@ -63,3 +63,48 @@ func TestAVoterCatchesUpAtTheAdvisedRateUnlessItIsNeeded(t *testing.T) {
 	c.hostOf(3 - c.routeTo(testKey(0)).leader).stop()
 	c.await("the voter that is needed catches up", isCaughtUp)
 }
+
+func TestVotersCatchUpWithinTheAdvisedBytesInFlight(t *testing.T) {
+	for name, advice := range map[string]pdext.HeartbeatReply{
+		"of the sender":    {CatchUpBytesOut: 1},
+		"of the recipient": {CatchUpBytesIn: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if seeded.Replayed(t) {
+				return
+			}
+			const ranges = 2
+			c := newCluster(t, 3, ranges)
+			advice.CatchUpBytesPerS = 256 << 10
+			c.advise(advice)
+			for i := range ranges {
+				c.lead(testKey(i), 1)
+			}
+			leader := c.hostOf(1)
+			away := c.hostOf(3)
+			away.side.Store(1)
+			for i := range ranges {
+				c.write(testKey(i), "", "a")
+			}
+			c.awaitLastingRest()
+			for i := range ranges {
+				c.write(testKey(i), "a", "b")
+				leader.inspect(func(n *node) {
+					r := n.replicaAt(testKey(i))
+					n.wake(r).floor = r.Applied
+					n.trimLog(r, 1)
+				})
+			}
+			away.side.Store(0)
+			most := 0
+			c.await("the voters have had their copies", func() bool {
+				away.inspect(func(n *node) { most = max(most, len(n.copies.receiving)) })
+				return away.running.Load().Counts.CopiedInBytes.Load() >= ranges<<19 &&
+					leader.count(func(r *replica) bool { return len(r.behind) > 0 }) == 0
+			})
+			if most != 1 {
+				t.Errorf("%d copies were in flight at once", most)
+			}
+		})
+	}
+}

@@ -344,6 +344,8 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	reply.Seating = p.seatingOf(id)
 	reply.Leaders = p.advice.Leaders
 	reply.CatchUpBytesPerS = p.advice.CatchUpBytesPerS
+	reply.CatchUpBytesOut = p.advice.CatchUpBytesOut
+	reply.CatchUpBytesIn = p.advice.CatchUpBytesIn
 	reply.VotersBehind = p.advice.VotersBehind
 	if p.fence != (leadership.Fence{}) {
 		answer.XXX_unrecognized = reply.Encode()

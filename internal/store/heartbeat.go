@@ -197,6 +197,8 @@ func (s *session) takeReply(
 		n.offerSeating(reply.Seating)
 		n.leaderAdvice.take(reply.Leaders)
 		n.copies.catchUps.setRate(reply.CatchUpBytesPerS, n.CopyBytesPerS)
+		n.copies.catchUps.out.limit = reply.CatchUpBytesOut
+		n.copies.catchUps.in.limit = reply.CatchUpBytesIn
 	})
 	if err != nil {
 		return err

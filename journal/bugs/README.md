@@ -362,6 +362,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
 - [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
+- [catch-ups-escape-bytes-in-flight](catch-ups-escape-bytes-in-flight.md): copies to lagging voters ignore the budgets of bytes in flight.
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
 - [repair-wait-overflows](repair-wait-overflows.md): a `repair_wait` of decades acted as a short one.

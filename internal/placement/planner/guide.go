@@ -14,7 +14,8 @@ import (
 // sends unasked. When a zone returns, every other node does so at once. To grant each such copy
 // would make a range's safety wait for the coordinator. So each node is given one rate for all of
 // them, which is its share of the budgets that several nodes have in common. That goes by the last
-// heartbeats, so unlike a reservation it can overshoot for a second.
+// heartbeats, so unlike a reservation it can overshoot for a second. The bytes in flight are shared
+// out in the same way. They bind a copy only when it begins, and a node may always have one.
 
 // leaderAdvice is kept until a rule or a node changes.
 type leaderAdvice struct {
@@ -57,6 +58,13 @@ func (p *Planner) adviseLeaders() (leaders guidance.Leaders) {
 // the node's own limit is enough.
 func (p *Planner) CatchUpBytesPerS(id rangemap.NodeID) int64 { return p.node(id).catchUpBytesPerS }
 
+// CatchUpBytesInFlight is the size of such copies that a node may send, and receive, at a time.
+// Both are 0 until the node has been surveyed.
+func (p *Planner) CatchUpBytesInFlight(id rangemap.NodeID) (out, in int64) {
+	n := p.node(id)
+	return n.catchUpBytesOut, n.catchUpBytesIn
+}
+
 // hasUnreserved says whether a node reports more copies in one direction than its account knows of.
 func (n *node) hasUnreserved(reported int, a *account) bool {
 	return n.Fresh && !n.overdue && reported > a.copies+a.inherited
@@ -66,6 +74,12 @@ func (n *node) hasUnreserved(reported int, a *account) bool {
 // a repair that takes all of it, so it is at least a quarter.
 func (a *account) spareBytesPerS() float64 {
 	return float64(max(a.freeBytesPerS(), a.limit.BytesPerS/4))
+}
+
+// spareBytes is the same for the bytes in flight.
+func (a *account) spareBytes() float64 {
+	free := a.limit.BytesInFlight - a.reserved.BytesInFlight - a.assumed.BytesInFlight
+	return float64(max(free, a.limit.BytesInFlight/4))
 }
 
 // sharers counts the nodes that may use one budget, and those of them that do.
@@ -91,7 +105,7 @@ func (p *Planner) surveyCatchUps() {
 	var cluster sharers
 	racks := map[*rack]sharers{}
 	receiving := map[*rack]bool{}
-	var intake float64
+	var intake, intakeBytes float64
 	for _, n := range p.nodes.all {
 		if n.gone() {
 			continue
@@ -104,15 +118,22 @@ func (p *Planner) surveyCatchUps() {
 		if n.hasUnreserved(n.Stats.CopiesIn, &n.in) && !receiving[n.rack] {
 			receiving[n.rack] = true
 			intake += n.rack.in.spareBytesPerS()
+			intakeBytes += n.rack.in.spareBytes()
 		}
 	}
 	p.isCatchingUp = cluster.sending > 0
 	total := p.budgets.cluster.spareBytesPerS()
+	totalBytes := p.budgets.cluster.spareBytes()
 	if intake > 0 {
 		total = min(total, intake)
+		totalBytes = min(totalBytes, intakeBytes)
 	}
 	for _, n := range p.nodes.all {
 		isSending := n.hasUnreserved(n.Stats.CopiesOut, &n.out)
+		bytes := min(n.out.spareBytes(), cluster.divide(totalBytes, isSending),
+			racks[n.rack].divide(n.rack.out.spareBytes(), isSending))
+		n.catchUpBytesOut = max(int64(bytes), 1)
+		n.catchUpBytesIn = max(int64(n.in.spareBytes()), 1)
 		own := float64(n.Stats.CopyBytesPerS)
 		rate := min(own, cluster.divide(total, isSending),
 			racks[n.rack].divide(n.rack.out.spareBytesPerS(), isSending))

@@ -32,6 +32,19 @@ func TestTheCatchUpOfAZoneKeepsToTheBudgets(t *testing.T) {
 	budget := z.policy.Settings.Cluster.BytesPerS
 	atFirst := ratesWith(0)
 	running := ratesWith(8)
+	var inFlight int64
+	for _, n := range z.ranges.Nodes() {
+		out, in := z.CatchUpBytesInFlight(n.ID)
+		if out == 0 || in != z.policy.Settings.Target.BytesInFlight {
+			t.Fatalf("node %d may send %d bytes at a time, and receive %d", n.ID, out, in)
+		}
+		if n.ID%3 != 0 {
+			inFlight += out
+		}
+	}
+	if inFlight != z.policy.Settings.Cluster.BytesInFlight {
+		t.Errorf("the bytes in flight add up to %d", inFlight)
+	}
 	z.throttle.share = 0.5
 	throttled := ratesWith(8)
 	if atFirst == 0 || atFirst > budget || running != budget || throttled > budget*55/100 {

@@ -39,6 +39,8 @@ type node struct {
 	dominance dominance
 	// catchUpBytesPerS is for Planner.CatchUpBytesPerS.
 	catchUpBytesPerS int64
+	// catchUpBytesOut and catchUpBytesIn are for Planner.CatchUpBytesInFlight.
+	catchUpBytesOut, catchUpBytesIn int64
 	// mayHideOut and mayHideIn are for a node that lists no copies. They are set until it has first
 	// counted none in that direction.
 	mayHideOut, mayHideIn bool

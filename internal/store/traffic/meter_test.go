@@ -40,7 +40,8 @@ func prewrite(keys [][]byte, startTS uint64) *kvrpcpb.PrewriteRequest {
 // expectMiddle judges the median of many windows' split keys, whose standard error is about one
 // key.
 func expectMiddle(t *testing.T, load func(request int) mvcc.Load) {
-	const windows, requests = 101, 2 * MaxSamples
+	const windows = 101
+	const requests = 2 * MaxSamples
 	m := NewMeter()
 	var middles [][]byte
 	for range windows {
