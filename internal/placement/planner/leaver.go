@@ -40,10 +40,9 @@ func (p *Planner) leaverOf(r *rangemap.Range, m *move) rangemap.NodeID {
 
 // mayReplaceEarly says whether a move's copy may replace a voter whose wait has not run out.
 func (p *Planner) mayReplaceEarly(r *rangemap.Range, m *move, voter rangemap.Replica) bool {
-	if voter.Learner || !voter.Down() || p.isExcused(r, voter) {
-		return false
-	}
-	if n := p.node(voter.Node); n.overdue && p.wentWithZone(n) {
+	n := p.node(voter.Node)
+	keepsPlace := p.isExcused(r, voter) || (n.overdue && p.wentWithZone(n))
+	if voter.Learner || !voter.Down() || keepsPlace {
 		return false
 	}
 	// A flapping node's replica is replaced just because another is away. See flappingNeed.
