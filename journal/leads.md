@@ -74,8 +74,8 @@ fixed: [withheld-vote](bugs/withheld-vote.md).
 **`committedAt` walks all versions of a hot key in the loop.** Reproduced, and fixed:
 [hot-key-outcome](bugs/hot-key-outcome.md).
 
-**Copies to lagging voters are outside every budget, so a rack that returns can start an avalanche.** They are
-outside the planner's budgets, as [P6](../docs/promises.md) says. By reading, each node still takes at most eight
+**Copies to lagging voters are outside every budget, so a rack that returns can start an avalanche.** They now get
+[a share of the planner's budgets](bugs/catch-ups-escape-bytes-in-flight.md). By reading, each node still takes at most eight
 at a time, and 100 MB/s in all. For a rack of 20 nodes that is 2 GB/s, repairs included, which is the default budget
 of a rack. No whole rack was staged. What could feed on itself is that
 voters which only waited for their turn were reported as down, and so replaced. That report was reproduced, and is
@@ -308,7 +308,7 @@ These come from independent checks by models, on a crowded machine. None has a t
 | When all three disks of a range filled, all three nodes exited within 4 s. | Seen at 9e8a1226, and not compared with an earlier build. |
 | A repair that meets a bad block keeps a second node down, which stops all ranges that the two share. | Read, at 9e8a1226. |
 | If the majority needs a member whose syncs take 5 to 9 s, timestamps stop, and `status` blames the storage nodes. It also says "hangs or is full" of syncs of 0.9 s. | Seen, at 65ee0746 too. |
-| `TestSimulatorRepeatsItself` failed once, for seed 1 with a trace. | Seen on an overloaded machine. 24 more runs of that seed agreed, six of them amid pauses. |
+| `TestSimulatorRepeatsItself` failed once, for seed 1 with a trace. | Seen on an overloaded machine. 24 more runs of that seed agreed, six of them amid pauses. [The cause is not found](storage-simulator.md#seeds-that-did-not-repeat). |
 | With [five replicas](bugs/five-replicas-stop-at-two-nodes.md), two dead nodes can still stop timestamps: where three zones have three keepers, or where two of four are left and an election leaves the log unproven. The fix's test checks neither. | Read, at 1d426ec0. |
 | [An answer from before a pause](bugs/late-answer-hides-rollback.md) renews no support, but `hearLeadersClock` still takes its time, and forgets the skipped time. A member that was put back may so tell too early a time for a floor. No wrong answer was derived. | Read, at 1d426ec0. |
 | An answer to a forgotten message belongs to no contact, but `Step` still sets `confirmed` by it, which `followedAt` and `heardByMajorityAt` count. No wrong answer was derived. | Read, at 1d426ec0. |

@@ -150,3 +150,16 @@ These are the runs so far. The first was still going when this was written.
 
 No seed showed a lost write or a wrong answer. The one bug in the node took 28,610 seeds to appear,
 so the last row is too short to rule out others as rare.
+
+## Seeds that did not repeat
+
+On overloaded machines, a few seeds have not repeated their digests. The cause is not found. These tries were at 25aa22c0, at a load of about 100 on 32 cores.
+
+| guess | try | outcome |
+|---|---|---|
+| A timer of the real clock fires in a slow run. | 12 runs of seed 1, stopped again and again, so that each took over 60 s. | All agreed. Outside the bubble, a dump showed only the main goroutine and the runtime's own. |
+| A full pipe parks the goroutine that prints the trace. | The reader of a trace of 200 kB waited for 8 s. | It agreed. |
+| Some order depends on addresses, which further threads would shift. | 24 seeds, with and without 100 kB more of environment. | All agreed. |
+| Earlier runs leave files behind. | Seed 1, in a `TMPDIR` that it had used before. | **It differed from the fourth line.** `os.MkdirTemp` draws its names from the seed, and draws again if one is taken. |
+
+So a seeded binary that is run by hand needs a new `TMPDIR` each time. That does not explain the failure of `TestSimulatorRepeatsItself`, which gives each run one.

@@ -18,4 +18,7 @@ A repair does not wait for catch-ups that have begun, so the two can reach twice
 
 **Cost.** One field in the heartbeat's answer and one in a copy's manifest, which older servers ignore. Where a node's share is one copy, a slow recipient delays its other catch-ups.
 
+**Not measured.** One run of `bench repair --faults rack`, with 12 nodes, 96 ranges and 100 transfers a second, had four cores of a machine with a load of over 100.
+Transfers took 9.5 s at the median before any fault, and the run was stopped before a copy began. It says nothing about a rack's repair.
+
 **Tests.** `TestVotersCatchUpWithinTheAdvisedBytesInFlight` and `TestTheCatchUpOfAZoneKeepsToTheBudgets`.
