@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/stockclient"
 )
 
 // requestTimeout is how long a client waits for one answer.
@@ -78,7 +79,8 @@ func (l *lab) dial(addr, holder string) *grpc.ClientConn {
 		Backoff:           backoff.Config{BaseDelay: pause, Multiplier: 1, MaxDelay: pause},
 		MinConnectTimeout: 5 * time.Second,
 	})
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(transport), redial, keepAlive)
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(transport), redial, keepAlive,
+		stockclient.Mark())
 	must(err)
 	return conn
 }
@@ -167,7 +169,7 @@ func (l *lab) newStockClient() pd.Client {
 		CertPath: s.ClusterSSLCert,
 		KeyPath:  s.ClusterSSLKey,
 	}
-	c, err := pd.NewClientWithContext(l.load, l.seeds(), files,
+	c, err := stockclient.Dial(l.load, l.seeds(), files,
 		opt.WithGRPCDialOptions(keepAlive))
 	must(err)
 	return c

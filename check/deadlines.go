@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/txn"
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 // The scenario in this file gives calls deadlines so short that many expire on the way, as those of
@@ -43,7 +42,7 @@ func (c *unluckyContext) Done() <-chan struct{} {
 
 // callWrappedWithDeadlines uses PD's client as docs/pd-compatibility.md says to.
 func callWrappedWithDeadlines(l *lab) {
-	l.callHastily(stockclient.WrapPD(l.load, l.newStockClient()))
+	l.callHastily(l.newStockClient())
 }
 
 func (l *lab) callHastily(stock pd.Client) {

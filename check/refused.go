@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/ledgerline/meridian/client/txn"
@@ -62,6 +63,7 @@ func refuseRawWrites(l *lab) {
 // switchClientGo has one client of client-go read and write, while the setting goes off and on.
 func switchClientGo(l *lab) {
 	c := l.newDB()
+	l.insist(admitClientGo) // It cannot start without a timestamp.
 	var stock *txnkv.Client
 	l.retry("connecting client-go", func() (err error) {
 		stock, err = txnkv.NewClient(l.seeds())
@@ -77,7 +79,7 @@ func switchClientGo(l *lab) {
 		_, readErr := stock.GetSnapshot(l.timestamp(c)).Get(l.load, key)
 		var t *txnkv.KVTxn
 		l.retry("beginning", func() (err error) {
-			t, err = stock.Begin()
+			t, err = stock.Begin(tikv.WithStartTS(l.timestamp(c)))
 			return err
 		})
 		must(t.Set(key, []byte("theirs")))

@@ -11,13 +11,12 @@ import (
 	"github.com/ledgerline/meridian/stockclient"
 )
 
-func ExampleWrapPD() {
+func ExampleDial() {
 	life := context.Background()
-	client, err := pd.NewClientWithContext(life, []string{"127.0.0.1:2379"}, pd.SecurityOption{})
+	client, err := stockclient.Dial(life, []string{"127.0.0.1:2379"}, pd.SecurityOption{})
 	if err != nil {
 		log.Fatal(err)
 	}
-	client = stockclient.WrapPD(life, client)
 	defer client.Close()
 
 	ctx, cancel := context.WithTimeout(life, time.Second)

@@ -6,9 +6,9 @@
 // later call then reuses it, takes the old call's completion for its own, and returns 0 or an old
 // timestamp, with no error.
 //
-// WrapPD never lets the client see the end of a timestamp call's context, and abandons the call
-// instead. One unwrapped call can spoil a wrapped one, so wrap a client as soon as it is made. With
-// RefuseRevoked, the client believes no member or relay whose certificate has been revoked.
+// Dial opens the client inside a wrapper, which never lets it see the end of a timestamp call's
+// context, and abandons the call instead. A new cluster gives PD's client timestamps only if it was
+// opened so. With RefuseRevoked, it believes no member or relay whose certificate has been revoked.
 //
 // This is a module of its own, so that gateways which use Meridian's client do not depend on PD's.
 package stockclient
@@ -26,6 +26,9 @@ var errClosed = errors.New("the client has been closed")
 
 // WrapPD returns PD's client with timestamp calls that are safe to cancel. life is the context with
 // which the client was made. Use only the result from then on, also to close it.
+//
+// Prefer Dial. A cluster cannot tell that a client was wrapped after it was made, and so gives it
+// timestamps only with the setting admit_unwrapped_pd.
 func WrapPD(life context.Context, client pd.Client) pd.Client {
 	return pdClient{Client: client, life: &lifetime{ctx: life}}
 }

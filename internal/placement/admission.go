@@ -4,11 +4,16 @@ package placement
 // (store/kvapi/admission.go), but a node with a stolen certificate would refuse nobody. So the
 // coordinator also withholds the two things that only such a client needs: etcd's API, and under
 // TLS the storage nodes' addresses by their IDs.
+//
+// It also keeps the setting admit_unwrapped_pd, which the frontends enforce (pdapi/unwrapped.go).
+// That has a record of its own, because earlier releases rewrite the policy's record without it.
+// The copy in the policy is never read, but makes a change count as a decision (decisions.go).
 
 import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -26,15 +31,19 @@ const (
 
 // policyRecords returns what to commit for a policy.
 func (l *Leader) policyRecords(policy planner.Policy) map[string]any {
-	records := map[string]any{policyKey: policy}
+	records := map[string]any{policyKey: policy, leadership.RefusesUnwrappedKey: true}
+	if policy.Settings.AdmitUnwrappedPD {
+		records[leadership.RefusesUnwrappedKey] = nil
+	}
 	if l.FormatLevel() < refusalLevel {
 		records[admissionKey] = policy.Settings.AdmitClientGo
 	}
 	return records
 }
 
-// loadAdmission gives a policy back the setting that a rollback has dropped.
+// loadAdmission gives a policy back the settings that a rollback has dropped.
 func (l *Leader) loadAdmission(records map[string][]byte, policy *planner.Policy) error {
+	policy.Settings.AdmitUnwrappedPD = l.member.Record(leadership.RefusesUnwrappedKey) == nil
 	if l.FormatLevel() >= refusalLevel || policy.Settings.AdmitClientGo {
 		return nil
 	}
@@ -50,6 +59,20 @@ func (l *Leader) keepAdmission() error {
 		return nil
 	}
 	return l.commit(l.policyRecords(policy))
+}
+
+// SettingsAdmittingUnwrappedPD names the settings that are on, and so give timestamps to PD's
+// unwrapped client. One is admit_client_go, since client-go has such a client inside it.
+func SettingsAdmittingUnwrappedPD(records map[string][]byte) (names []string) {
+	if records[leadership.RefusesUnwrappedKey] == nil {
+		names = append(names, "admit_unwrapped_pd")
+	}
+	var policy struct{ Settings planner.Settings }
+	// A policy that cannot be read admits nothing, and the leader reports it.
+	if decodeRecord(records, policyKey, &policy) == nil && policy.Settings.AdmitClientGo {
+		names = append(names, "admit_client_go")
+	}
+	return names
 }
 
 // NodesRefuseClientGo is what the storage nodes are told at each heartbeat.

@@ -185,6 +185,8 @@ func settingFieldsOf(s *planner.Settings) []settingField {
 			"total size of all unfinished copies"},
 		{"admit_client_go", &s.AdmitClientGo,
 			"serve TiKV's client-go, which is not safe: see docs/pd-compatibility.md"},
+		{"admit_unwrapped_pd", &s.AdmitUnwrappedPD,
+			"give timestamps to PD's Go client without stockclient.Dial, which is not safe"},
 	}
 }
 

@@ -67,6 +67,8 @@ type Status struct {
 	// KeptFromRelays counts this member's stock PD clients that would be sent to a relay, if relays
 	// were trusted.
 	KeptFromRelays int `json:"stock_clients_kept_from_relays,omitempty"`
+	// AdmitsUnwrappedPD names the settings by which PD's unwrapped Go client gets timestamps.
+	AdmitsUnwrappedPD []string `json:"admits_unwrapped_pd,omitempty"`
 }
 
 func (s *Status) fence() leadership.Fence {
@@ -85,6 +87,7 @@ func (ch *Checker) Status() Status {
 	status.ExpiresWithAuthority = expiry.Authority
 	status.Overloaded = overloadedAmong(ch.member.Frontend().Frontends())
 	status.KeptFromRelays = ch.keptFromRelays()
+	status.AdmitsUnwrappedPD = admittingUnwrappedPD(ch.member.State())
 	return status
 }
 
@@ -140,6 +143,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.noteQuorumBound()
 	o.noteBlockedDatagrams()
 	o.noteFormatLevel(leader)
+	o.noteUnwrappedPD(leader)
 	return o
 }
 

@@ -36,6 +36,7 @@ const (
 // ungated calls serve timestamps, or show whether a process or a path is alive.
 var ungated = map[string]bool{
 	"/pdpb.PD/Tso": true, "/pdpb.PD/GetMembers": true, "/grpc.health.v1.Health/Check": true,
+	"/pdpb.PD/GetClusterInfo": true,
 }
 
 // Gated returns the interceptors for a gate. They must come before those that forward.

@@ -140,10 +140,11 @@ func MembersOf(group member.Status, scheme string) *pdpb.GetMembersResponse {
 }
 
 // GetClusterInfo says that there is no separate timestamp service, as there is in PD's microservice
-// mode.
+// mode. Other frontends call it for this member's ruling (unwrapped.go).
 func (s *Server) GetClusterInfo(
-	context.Context, *pdpb.GetClusterInfoRequest,
+	ctx context.Context, _ *pdpb.GetClusterInfoRequest,
 ) (*pdpb.GetClusterInfoResponse, error) {
+	sendRuling(ctx, s.Member.State())
 	return clusterInfo(s.Member.ClusterID()), nil
 }
 

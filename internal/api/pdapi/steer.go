@@ -107,6 +107,7 @@ type SteeringConfig struct {
 	Off bool
 	// TrustsRelays allows clients to be sent to relays in a cluster with TLS. See trustrelays.go.
 	TrustsRelays bool
+	Unwrapped    *UnwrappedGuard
 }
 
 type hostAndFrontend struct{ host, frontend string }
@@ -122,6 +123,7 @@ func NewSteering(config SteeringConfig) *Steering {
 		config.Leader = config.Frontend.Leader
 	}
 	s := &Steering{config: config, avoided: map[hostAndFrontend]avoidance{}}
+	s.unwrapped = config.Unwrapped
 	s.surveyor = newSurveyor(config, &s.tsoStreams)
 	return s
 }
@@ -433,8 +435,10 @@ func memberAt(scheme, addr string) *pdpb.Member {
 	return &pdpb.Member{Name: addr, MemberId: uint64(leadership.IDOf(addr)), ClientUrls: urls}
 }
 
-// Run moves stock clients to better frontends, until ctx ends.
+// Run moves stock clients to better frontends, and follows the setting that admits unwrapped ones,
+// until ctx ends.
 func (s *Steering) Run(ctx context.Context) {
+	go s.unwrapped.follow(ctx)
 	ticker := time.NewTicker(reviewStreamsInterval)
 	defer ticker.Stop()
 	var review streamReview

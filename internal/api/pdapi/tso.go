@@ -55,6 +55,8 @@ func Listener(l net.Listener, withBypass bool) net.Listener {
 
 // tsoStreams is the Tso streams of a member or a relay.
 type tsoStreams struct {
+	unwrapped *UnwrappedGuard
+
 	mu      sync.Mutex
 	open    map[*tsoStream]struct{}
 	leaving atomic.Bool
@@ -96,6 +98,9 @@ func (t *tsoStreams) serve(d *frontend.Frontend, call grpc.ServerStream) error {
 		// A client that uses PD's follower proxy has a stream to every member, and cannot be moved.
 		s.isProxied = metadata.ValueFromIncomingContext(stream.Context(),
 			"pd-forwarded-host") != nil
+		if mayBeUnwrapped(stream.Context()) {
+			s.guard = t.unwrapped
+		}
 		s.conn.locked(func() { s.conn.streams++ })
 		defer s.release()
 		t.add(s)
@@ -151,6 +156,8 @@ type tsoStream struct {
 	grpc.ServerStream
 	conn      *stockConn
 	isProxied bool
+	// guard is nil unless the client may be PD's unwrapped one.
+	guard *UnwrappedGuard
 	// destination is where the client is being moved, and released says that conn no longer counts
 	// this stream. The lock of conn guards both.
 	destination string
@@ -273,6 +280,12 @@ func (s *tsoStream) answer(d *frontend.Frontend) error {
 		if err := e.check(d.Cluster()); err != nil {
 			return err
 		}
+		// PD's client shows its caller an error only if that answers a request.
+		if s.guard != nil {
+			if err := s.guard.check(ctx); err != nil {
+				return err
+			}
+		}
 		last, err := short.take(ctx, e.request.Count)
 		if err != nil {
 			return statusOf(err)
@@ -310,6 +323,9 @@ func openShortcut(s *tsoStream, d *frontend.Frontend, share *frontend.Stream) *t
 
 func (t *tsoShortcut) begin(request []byte) bool {
 	if t.emptyRequest().Unmarshal(request) != nil || t.check(t.frontend.Cluster()) != nil {
+		return false
+	}
+	if guard := t.stream.guard; guard != nil && !guard.admits.Load() {
 		return false
 	}
 	t.stream.inFlight.Store(true)

@@ -21,6 +21,11 @@ import (
 // foundingTerm is the term of a founding log. No leader ever serves in it.
 const foundingTerm = 1
 
+// RefusesUnwrappedKey is the record that exists while the setting admit_unwrapped_pd is off. A new
+// cluster is founded with it. One that an earlier release founded lacks it, and so goes on serving
+// its clients. Earlier releases keep the record without reading it.
+const RefusesUnwrappedKey = "clients/refuses-unwrapped-pd"
+
 // ErrFounded says that a cluster exists, so that there is nothing to found.
 var ErrFounded = errors.New("the cluster has been founded already")
 
@@ -99,6 +104,7 @@ func (n *Node) Found(t Time) error {
 		FormatLevel: level,
 		Members:     n.config.Peers,
 		Lists:       []string{n.config.Peers.String()},
+		Records:     map[string][]byte{RefusesUnwrappedKey: []byte("true")},
 	}))
 	return nil
 }

@@ -39,6 +39,10 @@ type Settings struct {
 	// package client/txn. It is off because that client can give wrong answers, and the guards
 	// against them let a cut link hold up its commits. See journal/transaction-client.md.
 	AdmitClientGo bool `json:"admit_client_go,omitempty"`
+	// AdmitUnwrappedPD gives timestamps to PD's Go client although stockclient.Dial did not open
+	// it. It is off in a new cluster, because that client can return a wrong timestamp after a
+	// cancelled call. Turn it on for programs that cancel none. See journal/bugs/unwrapped-pd.md.
+	AdmitUnwrappedPD bool `json:"admit_unwrapped_pd"`
 }
 
 // A Budget bounds the copies that are under way at one moment. Zero means no bound, which is useful

@@ -104,7 +104,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	relay.Steering = pdapi.NewSteering(pdapi.SteeringConfig{
 		Frontend: d, Dialer: dialer, Members: group.Members, IsRelay: true, Off: c.NoSteering,
 		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
-		Zone: ownZone,
+		Zone: ownZone, Unwrapped: pdapi.NewUnwrappedGuard(forwarder, nil),
 	})
 	mux := metrics.NewMux(id, coordmetrics.Frontend(d), coordmetrics.Gate(gate))
 	revoked.HandleCount(mux)

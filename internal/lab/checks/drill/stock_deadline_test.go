@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 // expiresOnceQueued is a context whose deadline passes at the worst moment. PD's client consults a
@@ -43,7 +42,7 @@ func (c *expiresOnceQueued) Err() error {
 
 func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
 	t.Parallel()
-	client := stockclient.WrapPD(context.Background(), openPD(t))
+	client := openPD(t, stock.PD)
 	checkTimestampsAfterExpiredCalls(t, client)
 	checkConcurrentCallers(t, client,
 		func() time.Duration { return rand.N(300 * time.Microsecond) })
@@ -52,7 +51,7 @@ func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
 // This is the control: the client needs no wrapper as long as no deadline passes.
 func TestStockTimestampsRiseWhenNoCallExpires(t *testing.T) {
 	t.Parallel()
-	checkConcurrentCallers(t, openPD(t), func() time.Duration { return time.Hour })
+	checkConcurrentCallers(t, openPD(t, stock.BarePD), func() time.Duration { return time.Hour })
 }
 
 func checkConcurrentCallers(t *testing.T, client pd.Client, deadline func() time.Duration) {
@@ -76,10 +75,11 @@ func checkConcurrentCallers(t *testing.T, client pd.Client, deadline func() time
 	callers.Wait()
 }
 
-func openPD(t *testing.T) pd.Client {
-	stock.Hush()
+func openPD(
+	t *testing.T, open func(context.Context, []string, string) (pd.Client, error),
+) pd.Client {
 	c := labtest.Start(t, cluster.Config{})
-	client, err := pd.NewClientWithContext(context.Background(), c.Addrs(), pd.SecurityOption{})
+	client, err := open(context.Background(), c.Addrs(), "")
 	labtest.Must(t, err)
 	t.Cleanup(client.Close)
 	return client

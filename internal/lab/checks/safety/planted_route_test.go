@@ -63,6 +63,7 @@ func expectRefusal(t *testing.T, read string, found any, err error) {
 func TestClientGoNeverReachesAThief(t *testing.T) {
 	labtest.Heavy(t) // It needs a process of its own: see stock.Txn.
 	s := robLeader(t, new(routePlanter))
+	s.must(s.Set(labtest.Context(t), "admit_unwrapped_pd", "true")) // It could not start otherwise.
 	bare, err := stock.Txn(labtest.Context(t), s.Addrs(), s.Certs(trust.Gateway))
 	s.must(err)
 	defer bare.Close()

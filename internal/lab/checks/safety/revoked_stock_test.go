@@ -78,13 +78,12 @@ func openGuardedPD(
 	labtest.Must(t, err)
 	t.Cleanup(router.Close)
 	stock.Hush()
-	guarded, err := pd.NewClientWithContext(t.Context(), addrs, pd.SecurityOption{
+	guarded, err := stockclient.Dial(t.Context(), addrs, pd.SecurityOption{
 		CAPath:   filepath.Join(dir, trust.CAFile),
 		CertPath: filepath.Join(dir, trust.CertFile),
 		KeyPath:  filepath.Join(dir, trust.KeyFile),
 	}, stockclient.RefuseRevoked(router))
 	labtest.Must(t, err)
-	guarded = stockclient.WrapPD(t.Context(), guarded)
 	t.Cleanup(guarded.Close)
 	return func() (int64, error) {
 		briefly, cancel := context.WithTimeout(t.Context(), 5*time.Second)

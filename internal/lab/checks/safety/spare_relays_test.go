@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/stockclient"
 )
 
 // P8. The gateway is given two relays, and reaches no member.
@@ -33,7 +34,7 @@ func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
 	stock.Hush()
-	client, err := pd.NewClientWithContext(t.Context(),
+	client, err := stockclient.Dial(t.Context(),
 		[]string{c.Relays[0].Addr, c.Relays[1].Addr}, pd.SecurityOption{},
 		opt.WithGRPCDialOptions(grpc.WithContextDialer(dial)))
 	labtest.Must(t, err)

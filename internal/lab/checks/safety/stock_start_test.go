@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/stockclient"
 )
 
 // P8: a gateway that can reach any member gets timestamps. This one reaches all three, and was
@@ -33,7 +34,7 @@ func TestAStockClientStartsThoughItCannotReachARelay(t *testing.T) {
 			}
 			stock.Hush()
 			began := time.Now()
-			client, err := pd.NewClientWithContext(labtest.Context(t), c.Addrs(),
+			client, err := stockclient.Dial(labtest.Context(t), c.Addrs(),
 				pd.SecurityOption{}, opt.WithGRPCDialOptions(grpc.WithContextDialer(dial)))
 			if err == nil {
 				defer client.Close()

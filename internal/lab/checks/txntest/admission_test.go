@@ -24,7 +24,10 @@ import (
 // remedy is what every refusal of client-go must name.
 const remedy = "github.com/ledgerline/meridian/client/txn"
 
+// openClientGo has the cluster give client-go timestamps, as one from an earlier release does, so
+// that it gets as far as the other refusals.
 func openClientGo(t *testing.T, c *cluster.Cluster) *txnkv.Client {
+	labtest.Must(t, c.Set(labtest.Context(t), "admit_unwrapped_pd", "true"))
 	bare, err := stock.Txn(labtest.Context(t), c.Addrs(), "")
 	labtest.Must(t, err)
 	t.Cleanup(func() { bare.Close() })

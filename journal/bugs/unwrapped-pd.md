@@ -1,0 +1,29 @@
+# unwrapped-pd: PD's unwrapped Go client was served, and could return wrong timestamps
+
+**Status:** fixed. This reverses the decision of [stock-client](../stock-client.md) to leave it to a warning.
+
+**Found by** an audit of the defaults, by a model.
+
+**How it showed.** After a call with a deadline, PD's client returned 0 or an old timestamp, with no error.
+
+**Cause.** The bug is that client's. `WrapPD` avoids it, but no server could tell whether it was used.
+
+**Fix.** `stockclient.Dial` dials, marks and wraps. With `admit_unwrapped_pd` and `admit_client_go` off, members and relays refuse
+timestamps to callers of grpc-go without the mark. Only a founding turns the first setting off by itself.
+
+| option | result |
+|---|---|
+| Refuse from format level 2, as with `client-go`. | Weighed. Clusters of commit 92fad4cc are at that level, and would stop serving at the upgrade. |
+| Keep the setting in the policy's record. | Weighed. Earlier releases rewrite that without it. |
+| Ask the leader for the setting. | Weighed. Timestamps need no leader's placement, and must not begin to. |
+| **A record of its own. Each frontend asks all members, and keeps the newest log's answer.** | Built. |
+
+**A wrong try.** The first version looked for the record among placement's own, and never found it. A change of any other setting then
+admitted the client. The test of a rollback showed that.
+
+**Cost.** A Go program that calls `Tso` by itself looks the same, and needs `stockclient.Mark`. An unmarked request costs one atomic load. A frontend
+that has had one asks each member twice a second from then on. A relay's first unmarked request waits for one member's answer.
+A member or relay of an earlier release serves everybody.
+
+**Tests.** `TestANewClusterRefusesTimestampsToPDsUnwrappedClient` and `TestAnUpgradedClusterServesPDsUnwrappedClientUntilItIsToldNotTo` in
+`internal/lab/checks/txntest`, and `TestARelayFollowsTheNewestRulingThatItHasHeard` in `internal/api/pdapi`.
