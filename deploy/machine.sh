@@ -19,7 +19,8 @@
 # two remainders. RANGE_BYTES and COPY_BYTES_PER_S go to storage nodes.
 #
 # With MERIDIAN_CERTS set to this machine's certificate directory, everything uses mutual TLS.
-# Without it, anyone on the network can change the cluster.
+# Each storage node needs a name of its own, so node INDEX uses its subdirectory storeINDEX, if that
+# exists. Only INSECURE=1 does without TLS, and anyone on the network can then change the cluster.
 set -euo pipefail
 
 # The other two programs are expected beside this one.
@@ -45,8 +46,12 @@ start() {
 start_server() {
 	if [[ -n ${MERIDIAN_CERTS:-} ]]; then
 		start "$@"
-	else
+	elif [[ ${INSECURE:-} == 1 ]]; then
 		start "$@" --insecure
+	else
+		echo "machine.sh: set MERIDIAN_CERTS to this machine's certificate directory, or set" \
+			"INSECURE=1 to let anyone on the network change the cluster" >&2
+		exit 2
 	fi
 }
 
@@ -66,10 +71,14 @@ relay() {
 
 stores() {
 	(($# >= 3)) || usage
-	local dir=$1 layout=$2 index port
+	local dir=$1 layout=$2 index port certs
 	for index in "${@:3}"; do
 		port=$((first_store_port + index))
-		start_server "store$index" "$meridian-store" --data "$dir/store$index" \
+		certs=${MERIDIAN_CERTS:-}
+		if [[ -n $certs && -d $certs/store$index ]]; then
+			certs+=/store$index
+		fi
+		MERIDIAN_CERTS=$certs start_server "store$index" "$meridian-store" --data "$dir/store$index" \
 			--listen "0.0.0.0:$port" --advertise "$self:$port" \
 			--labels "host=$self${ZONE:+,zone=$ZONE}${RACK:+,rack=$RACK}" \
 			--range-bytes "${RANGE_BYTES:-96000000}" \

@@ -426,6 +426,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [relay-only-reads](relay-only-reads.md): `txnkv` behind a relay worked for two minutes, and then its reads failed.
 - [reverse-scan-first-range](reverse-scan-first-range.md): a reverse scan of `client-go` fails if its range is just then merged into the first.
 - [rollback-drops-admission](rollback-drops-admission.md): a rollback to 0.1.1 dropped `admit_client_go`.
+- [unwrapped-pd](unwrapped-pd.md): PD's unwrapped Go client was served, and could return wrong timestamps.
+- [machine-script-insecure](machine-script-insecure.md): `deploy/machine.sh` turned TLS off by itself.
 - [snapshot-keeps-outcomes](snapshot-keeps-outcomes.md): a snapshot of `txnkv` that is moved back can read half a transaction.
 - [stock-forgets-relays](stock-forgets-relays.md): a stock client that reaches no member forgets its other relays.
 - [stock-old-timestamp](stock-old-timestamp.md): PD's client can return an old timestamp, or 0.
