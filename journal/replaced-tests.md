@@ -1240,7 +1240,7 @@ A model that did not write them compared the tests, simulators and models of 07b
 |---|---|
 | `TestARepeatedAdditionIsToldFromAClash` replaced `TestAnAdditionThatOverlapsItselfIsToldSo`, whose new member the simulator could not reach (be794795). | Yes, since feb08631. It gained the clash, but dropped the overlap, which was [the bug](bugs/overlapping-member-add.md). The old test is back beside it, and now proves that the calls overlap. It allows 1 s for the answer, where it allowed 0.1 s. |
 | `TestTwoOfFiveMembersDoNotRecoverByThemselvesWhoeverHasVotes` reboots one survivor, and not both (65fbda98). | Stricter, since 61ecc8b8. One reboot catches a mutant of the count of survivors, and the case in which both disks could be old is played again. |
-| `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. [The bug](bugs/quiet-gateway-stays-abroad.md) is open, and keeps its marked scene. |
+| `TestQuietGatewaysReturnToTheirNamedZone` went with the fix that it tested (266f6c80). | It had passed for a fix that did not work. A new test of that name came with [the fix](bugs/quiet-gateway-stays-abroad.md). |
 | A scene of an open bug is played up to 8 times, not 4 (52d9e5bb). | Yes. A bug has more chances to show, and no such scene passes for a fix. |
 | The scenes of 48 fixed bugs are deleted. | That is the rule for scenes. But those scripts no longer run on real processes, and this reading did not compare each with its fix's test. |
 | The ailment "deleted" of `TestSimulatorWithAnAilingNode` first waited for compactions, and now syncs its deletion instead (931efce1, 5c8f4db4). | Yes. The simulated disk had undone the fault. |

@@ -27,7 +27,7 @@ const (
 	busyMessages = 50_000
 	returnShare  = 0.1
 
-	// maxTrial is how long a proposal lasts if there are too few batches to decide its trial.
+	// maxTrial is how long a proposal lasts if its races do not decide its trial.
 	maxTrial = 10 * time.Second
 	// If the network's round trip to the current frontend is over farPath, a nearer one could
 	// clearly beat it.
@@ -37,10 +37,11 @@ const (
 // balance draws a frontend from the best tier, weighted by capacity, and may propose it. It does so
 // always if the current frontend is in a worse tier, and otherwise only if the loads are uneven.
 func (c *choice) balance(now time.Duration) {
-	idle := c.madeFirstChoice && c.batchesPerS+c.batches == 0
+	idle := c.madeFirstChoice && !c.hasAsked
 	if c.proposed != nil || idle {
 		return
 	}
+	c.hasAsked = c.batchesPerS+c.batches > 0
 	eligible := func(f *Frontend) bool {
 		reachable := f.state == up || f.state == connecting || c.sessions.mayDial(now, f)
 		isWelcome := f == c.current || (reachable && now >= f.avoidUntil)

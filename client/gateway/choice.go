@@ -56,7 +56,7 @@ type choice struct {
 	nextRaceAt time.Duration
 
 	// proposed is the frontend that balance would like to move to. It has been on trial since
-	// proposedAt.
+	// proposedAt, not counting the reviews without a batch.
 	proposed   *Frontend
 	proposedAt time.Duration
 	// madeFirstChoice is false while the gateway is still at whichever seed answered first.
@@ -66,6 +66,9 @@ type choice struct {
 	balanceDue bool
 	// batches have been sent since the last review, and batchesPerS in the period before it.
 	batches, batchesPerS int
+	// hasAsked is set by a batch, and cleared by a balancing that finds none recent. Rosters are
+	// rarer than reviews, so batchesPerS alone could be 0 at every one of them.
+	hasAsked bool
 
 	// standbys is the order of the present round of retries, and triedStandbys how far that has
 	// got.
@@ -273,6 +276,9 @@ func (c *choice) review(now time.Duration) {
 	c.batchesPerS = c.batches
 	c.batches = 0
 	c.balanceDue = true
+	if c.awaitsRaces() && c.batchesPerS == 0 {
+		c.proposedAt += ReviewEvery
+	}
 	if c.proposed != nil && now-c.proposedAt > maxTrial {
 		c.reject(now)
 	}
@@ -282,6 +288,9 @@ func (c *choice) review(now time.Duration) {
 	c.maintainSessions(now)
 	c.sessions.check(now, c.current)
 }
+
+// awaitsRaces says whether a trial lacks nothing but batches.
+func (c *choice) awaitsRaces() bool { return c.proposed != nil && c.isUsable(c.proposed) }
 
 func (c *choice) maintainSessions(now time.Duration) {
 	c.sessions.maintain(now, c.current, c.proposed, c.overtaker)

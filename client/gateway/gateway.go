@@ -165,6 +165,7 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 	}
 	g.stats.Batches++
 	g.choice.batches++
+	g.choice.hasAsked = true
 	g.hedger.earn()
 	g.choice.leaveShieldedMember()
 	// The very first batch costs a member far less than the handshake did, and it may be the only
@@ -415,6 +416,11 @@ func (g *Gateway[T]) Review(now time.Duration) {
 	_, waiting := g.queue.RetryAt()
 	g.choice.sessions.stalled = waiting && g.retries > 0 && now-g.askedAt > stalledAfter
 	g.choice.review(now)
+	// A quiet gateway would need minutes to earn the races of one trial, so it gets one a review.
+	isQuiet := float64(g.choice.batchesPerS)*tokensPerBatch < 1 && !waiting
+	if isQuiet && g.choice.awaitsRaces() {
+		g.hedger.tokens = max(g.hedger.tokens, trialReserve)
+	}
 }
 
 // Current is the frontend that batches go to, or nil while no session is up.

@@ -89,3 +89,25 @@ func TestRostersWithoutZonesMoveNobody(t *testing.T) {
 		}
 	})
 }
+
+// A trial needs a few batches, however long those take to come. The failover has used up the tokens
+// that would pay for its races.
+func TestQuietGatewaysReturnToTheirNamedZone(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{time.Second / 2, 6 * time.Second, 15 * time.Second} {
+		t.Run(gap.String(), func(t *testing.T) {
+			inNamedZones(t, func(t *testing.T, f *fleet) {
+				f.warmUp(1 / gap.Seconds())
+				for _, fe := range f.inZone(1) {
+					fe.unreachable = true
+				}
+				f.run(30 * gap)
+				for _, fe := range f.inZone(1) {
+					fe.unreachable = false
+				}
+				f.run(20*time.Second + 30*gap)
+				f.wantAtHome()
+			})
+		})
+	}
+}
