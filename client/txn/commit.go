@@ -77,6 +77,8 @@ type commit struct {
 	// seniority is as in package turn.
 	seniority uint64
 	transit   time.Duration
+	// stalledBatches is by their first keys.
+	stalledBatches stalls[string]
 
 	mu sync.Mutex
 	// mayBeLocked has the keys of each prewrite that was not refused.
@@ -126,7 +128,7 @@ func (c *commit) decide(
 	defer cancel()
 	renewals := time.AfterFunc(renewalInterval, func() { c.keepAlive(ctx) })
 	defer renewals.Stop()
-	if err := c.db.sendAll(ctx, batches, c.prewriteBytes, c.prewrite); err != nil {
+	if err := c.lockAll(ctx, batches); err != nil {
 		return 0, nil, err
 	}
 	commitTS, count, err := c.commitPrimary(ctx, batches[0])
@@ -141,7 +143,7 @@ func (c *commit) timeToLive() uint64 {
 	return uint64((time.Since(c.txn.stamped) + c.transit + lockLife).Milliseconds())
 }
 
-// keepAlive renews the primary lock until ctx ends.
+// keepAlive renews the primary lock until ctx ends, except during a stall that outlasts a failover.
 func (c *commit) keepAlive(ctx context.Context) {
 	renew := func(ctx context.Context, to target) error {
 		_, err := call(ctx, to, tikvpb.TikvClient.KvTxnHeartBeat, &kvrpcpb.TxnHeartBeatRequest{
@@ -152,7 +154,9 @@ func (c *commit) keepAlive(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		// If the lock expires and is rolled back, the commit finds that out.
-		_ = c.db.atLeader(ctx, c.db.rangeOf(c.primary), renew)
+		if !c.stalledBatches.anyFor(lockLife) {
+			_ = c.db.atLeader(ctx, c.db.rangeOf(c.primary), renew)
+		}
 		select {
 		case <-time.After(renewalInterval):
 		case <-ctx.Done():
@@ -176,6 +180,10 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 			StartVersion: c.startTS, LockTtl: c.timeToLive(), TxnSize: uint64(len(c.txn.writes)),
 			MinCommitTs: c.startTS + 1, // This lets a reader raise it, and so need not wait.
 		})
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			c.db.stalledRanges.note(to.route.Range, err != nil)
+			c.stalledBatches.note(string(keys[0]), err != nil)
+		}
 		if len(reply.GetErrors()) == 0 {
 			c.noteLocked(keys) // Even a refusal can come after the locks have been written.
 			return err

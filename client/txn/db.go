@@ -28,7 +28,7 @@ var (
 
 const (
 	// patience is how long one request is tried, if its context does not end first. It is well
-	// above an election, and bounds how long a stuck transaction keeps its locks.
+	// above an election.
 	patience = time.Minute
 	// cleanupPatience bounds the work that a transaction leaves to the background. Readers resolve
 	// the locks that remain.
@@ -88,6 +88,8 @@ type DB struct {
 	nodes   *nodes
 	leaders leaders
 	losers  losers
+	// stalledRanges is by the ranges' IDs.
+	stalledRanges stalls[uint64]
 	// routeChecker is used only under TLS.
 	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.

@@ -23,6 +23,8 @@ const (
 	turnPatience = 10 * time.Second
 	// maxTurn bounds how long one try of DB.Update keeps others from its keys.
 	maxTurn = 10 * time.Second
+	// A transaction takes no turn in the last of so many parts of its time.
+	partsOfDeadline = 3
 	// turnCallTimeout leaves room for a round trip to a far zone. A silent node is not waited for.
 	turnCallTimeout = turn.MaxWait + 200*time.Millisecond
 )
@@ -40,6 +42,10 @@ type contender struct {
 	places map[string][]turn.Key
 	// hasTurn says that it was first in all its queues after its last loss.
 	hasTurn bool
+	// lastPart is the length of the last of partsOfDeadline, up to maxTurn.
+	lastPart time.Duration
+	// isLate says that its deadline left no time for a turn after its last loss.
+	isLate bool
 	// life is how long that turn should last.
 	life time.Duration
 	// transit is how long its next prewrites and renewals may be under way, by its last try.
@@ -50,6 +56,9 @@ type contender struct {
 func (c *contender) claim(t *Txn) uint64 {
 	if !c.isUpdate && c.losses < lossesBeforeQueueing {
 		return 0
+	}
+	if c.isLate {
+		return uint64(t.StartTS()) // It must not spoil the turns of those who have time.
 	}
 	return cmp.Or(c.seniority, uint64(t.StartTS()))
 }
@@ -64,8 +73,10 @@ func (c *contender) request() turn.Request {
 // lose notes that a try has lost a conflict, and waits for the transaction's turn if it is due one.
 func (c *contender) lose(ctx context.Context, t *Txn) {
 	db := t.snapshot.db
+	deadline, hasDeadline := ctx.Deadline()
 	if c.losses == 0 {
 		c.seniority = uint64(t.StartTS())
+		c.lastPart = min(deadline.Sub(t.began)/partsOfDeadline, maxTurn)
 	}
 	c.losses++
 	c.transit = t.transitOfCommit()
@@ -87,8 +98,25 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 		return
 	}
 	// A place must outlast the wait for the other nodes' answers, and then the next try.
-	c.life = min(turn.MaxWait+2*time.Since(t.began), longest)
-	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	tried := time.Since(t.began)
+	c.life = min(turn.MaxWait+2*tried, longest)
+	// The head of a long queue has the least time left. If it took a turn that it could not finish,
+	// so would the next. A try that has lost is a poor measure, as one that commits takes longer.
+	wait := turnPatience
+	if hasDeadline {
+		wait = min(wait, time.Until(deadline)-max(tried, c.lastPart))
+	}
+	c.awaitTurn(ctx, t, wait)
+	c.isLate = !c.hasTurn && wait < turnPatience && time.Since(t.began) >= tried+wait
+	if c.isLate {
+		c.leave(db)
+	}
+}
+
+// awaitTurn takes places for a try's keys, and waits to be first in all of them.
+func (c *contender) awaitTurn(ctx context.Context, t *Txn, wait time.Duration) {
+	db := t.snapshot.db
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for ctx.Err() == nil {
 		places, err := db.placesFor(ctx, c.keysToQueueFor(t))
@@ -124,7 +152,7 @@ func (c *contender) keysToQueueFor(t *Txn) [][]byte {
 }
 
 // keepTurnDuring runs a try. It renews a turn that should last longer than a node keeps a place.
-func (c *contender) keepTurnDuring(ctx context.Context, t *Txn, try func(*Txn) error) error {
+func (c *contender) keepTurnDuring(ctx context.Context, db *DB, try func()) {
 	if c.life > turn.MaxLife && len(c.places) > 0 {
 		var renewals sync.WaitGroup
 		defer renewals.Wait()
@@ -132,11 +160,11 @@ func (c *contender) keepTurnDuring(ctx context.Context, t *Txn, try func(*Txn) e
 		defer cancel()
 		renewals.Go(func() {
 			for sleep(ctx, renewalInterval) {
-				t.snapshot.db.askForTurns(ctx, c.request(), c.places)
+				db.askForTurns(ctx, c.request(), c.places)
 			}
 		})
 	}
-	return try(t)
+	try()
 }
 
 // leave gives all places up, in the background. One that is not reached expires.

@@ -20,12 +20,17 @@ func (db *DB) Update(ctx context.Context, change func(*Txn) error) error {
 		if err != nil {
 			return err
 		}
-		if err := tries.keepTurnDuring(ctx, t, change); err != nil {
-			t.Rollback()
-			return err
-		}
-		err = t.commit(ctx, tries.claim(t), tries.transit)
-		if !errors.Is(err, ErrConflict) || time.Since(began) > patience {
+		hasLost := false
+		tries.keepTurnDuring(ctx, db, func() {
+			err = change(t)
+			if err != nil {
+				t.Rollback()
+				return
+			}
+			err = t.commit(ctx, tries.claim(t), tries.transit)
+			hasLost = errors.Is(err, ErrConflict)
+		})
+		if !hasLost || time.Since(began) > patience {
 			return err
 		}
 		tries.lose(ctx, t)

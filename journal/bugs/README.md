@@ -263,9 +263,11 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.
+- [cut-gateway-holds-shared-key](cut-gateway-holds-shared-key.md): one gateway's cut link stopped every gateway's payments on a shared key.
 - [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.
 - [abandoned-scans-block-reads](abandoned-scans-block-reads.md): scans that were given up went on running, and blocked their gateway's other reads.
 - [deadlines-stop-busy-key](deadlines-stop-busy-key.md): callers' deadlines stopped a busy key, 3 s at a time.
+- [deadlines-waste-every-turn](deadlines-waste-every-turn.md): payments with deadlines stopped on a key that was asked for more than it could take.
 - [empty-key-reverse-scan](empty-key-reverse-scan.md): a reverse scan repeated its keys without end.
 - [forgotten-resolver](forgotten-resolver.md): a resolver is told that a collected commit was rolled back.
 - [gc-call-ends-transaction-at-safe-point](gc-call-ends-transaction-at-safe-point.md): `DB.GC` rolls back a live transaction that began exactly at the safe point.
@@ -298,6 +300,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [suffixed-bound](suffixed-bound.md): a reverse scan left out a key at a bound that clients misread.
 - [timestamp-without-time](timestamp-without-time.md): a transaction that started at 1 was told that committed keys do not exist.
 - [timestamp-zero](timestamp-zero.md): a transaction was told that committed keys do not exist.
+- [turn-lapses-in-long-commit](turn-lapses-in-long-commit.md): a large transaction lost its turn in the middle of its commit.
 - [turns-starve-client-go](turns-starve-client-go.md): a writer that takes no turns never committed on a key where others did.
 - [wide-batch-get-never-crosses-slow-link](wide-batch-get-never-crosses-slow-link.md): a `BatchGet` over many ranges never succeeded over a slow link.
 - [wide-batch-gets-lose-connection](wide-batch-gets-lose-connection.md): concurrent `BatchGet`s over many ranges got their connection closed.

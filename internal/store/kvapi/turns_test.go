@@ -152,6 +152,80 @@ func TestATurnLastsThroughASlowUpdate(t *testing.T) {
 	}))
 }
 
+// winsAtOnce makes one try at a key, as a junior that respects turns.
+func winsAtOnce(t *testing.T, rival *txn.DB, key []byte) bool {
+	tries := 0
+	err := rival.Update(t.Context(), func(tx *txn.Txn) error {
+		tries++
+		if tries > 1 {
+			return errors.New("it has lost")
+		}
+		tx.Put(key, nil)
+		return nil
+	})
+	return err == nil
+}
+
+// almostOver always has a second left, so that no stall of the machine can end it.
+type almostOver struct{ context.Context }
+
+func (almostOver) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
+
+// On an overloaded key, every turn would otherwise go to a transaction that expires in it.
+func TestATransactionWithNoTimeForATurnTakesNone(t *testing.T) {
+	t.Parallel()
+	cluster := standin.Start(t)
+	key := []byte("account")
+	rival := openDB(t, cluster)
+	late := must(txn.Open(t.Context(), cluster.Addrs, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		return invoke(context.WithoutCancel(ctx), method, request, reply, conn, options...)
+	})))
+	defer late.Close()
+	tries := 0
+	labtest.Must(t, late.Update(almostOver{t.Context()}, func(tx *txn.Txn) error {
+		tries++
+		tx.Put(key, nil)
+		if tries == 2 {
+			time.Sleep(2 * time.Second) // A turn for so slow a try would be renewed.
+		}
+		if tries <= 3 && !winsAtOnce(t, rival, key) {
+			return errors.New("it has kept a rival from the key")
+		}
+		return nil
+	}))
+}
+
+// A rival's prewrite waits for the slow transaction's place, and passes if that expires.
+func TestATurnIsRenewedDuringALongCommit(t *testing.T) {
+	t.Parallel()
+	cluster := standin.Start(t)
+	key := []byte("account")
+	rival := openDB(t, cluster)
+	slow := must(txn.Open(t.Context(), cluster.Addrs, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		_, isPrewrite := request.(*kvrpcpb.PrewriteRequest)
+		if isPrewrite && winsAtOnce(t, rival, key) {
+			time.Sleep(2 * time.Second)
+		}
+		return invoke(ctx, method, request, reply, conn, options...)
+	})))
+	defer slow.Close()
+	tries := 0
+	labtest.Must(t, slow.Update(t.Context(), func(tx *txn.Txn) error {
+		tries++
+		if tries > 6 { // It takes three, unless the machine stalls.
+			return errors.New("the slow transaction is starved")
+		}
+		tx.Put(key, nil)
+		return nil
+	}))
+}
+
 func TestEachPartOfATurnIsMissedWhenRemoved(t *testing.T) {
 	for name, edit := range map[string]mutant.Edit{
 		"prewrites jump the queue": {File: "internal/store/turns/service.go",
