@@ -47,7 +47,7 @@ func exitOnFaults(options *pebble.Options, exit Exit) {
 		why = fmt.Errorf("cannot read %s: %w", table, why)
 		exit(errors.Join(why, noteSuspect(fs, table)))
 	}
-	options.FS = &tableReadsFS{fs, suspect}
+	options.FS = &tableReadsFS{newLogsFS{fs, exit}, suspect}
 	options.Logger = pebbleLogger{exit}
 	warnings := rate.Sometimes{Interval: time.Minute}
 	options.EventListener.BackgroundError = func(err error) {
@@ -63,7 +63,8 @@ func exitOnFaults(options *pebble.Options, exit Exit) {
 	}
 }
 
-// lacksDescriptors is no fault of the disk, and callers can cause it. So it ends no process.
+// lacksDescriptors is no fault of the disk, and callers can cause it. So it ends no process,
+// unless it keeps Pebble from making its next log.
 func lacksDescriptors(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
@@ -104,6 +105,36 @@ func forgetSuspects(fs vfs.FS, dir string) {
 			_ = fs.Remove(fs.PathJoin(dir, name))
 		}
 	}
+}
+
+// newLogsFS ends the process if a write-ahead log cannot be made. Pebble reports that to nobody: it
+// panics amid a commit, in a way that hides the error.
+type newLogsFS struct {
+	vfs.FS
+	exit Exit
+}
+
+func (fs newLogsFS) Create(name string, kind vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, kind)
+	fs.check(name, err)
+	return file, err
+}
+
+func (fs newLogsFS) ReuseForWrite(from, to string, kind vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(from, to, kind)
+	fs.check(to, err)
+	return file, err
+}
+
+func (fs newLogsFS) check(name string, err error) {
+	if err == nil || !strings.HasSuffix(name, ".log") {
+		return
+	}
+	remedy := "free some space and inodes on the disk, or replace it"
+	if lacksDescriptors(err) {
+		remedy = "raise the limit on open files"
+	}
+	fs.exit(fmt.Errorf("the database cannot make its next log (%w): %s", err, remedy))
 }
 
 // tableReadsFS tells of each table that cannot be opened or read.

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -151,6 +152,21 @@ func TestAFlushThatFindsTheDiskFullEndsTheProcess(t *testing.T) {
 		if hasEnded := len(d.exits) > 0; hasEnded != isFatal {
 			t.Errorf("after %q, the process has ended: %t", failure, hasEnded)
 		}
+	}
+}
+
+// Pebble itself would panic, beyond any recovery. So this asks its file system as it does.
+func TestALogThatCannotBeMadeEndsTheProcessWithItsReason(t *testing.T) {
+	var exits []error
+	options := &pebble.Options{EventListener: new(pebble.EventListener)}
+	options.FS = errorfs.Wrap(vfs.NewMem(),
+		errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.ENOSPC }))
+	exitOnFaults(options, func(why error) { exits = append(exits, why) })
+	_, _ = options.FS.Create("000007.log", vfs.WriteCategoryUnspecified)
+	_, _ = options.FS.ReuseForWrite("000005.log", "000008.log", vfs.WriteCategoryUnspecified)
+	_, _ = options.FS.Create("incoming/copy.sst", vfs.WriteCategoryUnspecified)
+	if len(exits) != 2 || !errors.Is(exits[0], syscall.ENOSPC) {
+		t.Errorf("two logs and a copy could not be made, and the exits are %v", exits)
 	}
 }
 
