@@ -237,6 +237,7 @@ func (d *disk) sync(last *leadership.Write) (err error) {
 	if err := d.openMarker(); err != nil {
 		return err
 	}
+	d.marker.RemakeIfDeleted()
 	return d.marker.Move(d.log.Stamp)
 }
 
