@@ -287,7 +287,7 @@ These come from independent checks and from the fixes' authors, all of them mode
 | At level 1, `admit_client_go` comes back on if this release set it, and 92fad4cc took it away. | Read. |
 | `status` says HEALTHY while the leader's log is full, and while a server refuses its certificate files. | The first was seen. |
 | A storage node's batch streams charge a running request for about a ninth of its memory. | Read. |
-| `bytes_per_s=1.000` stores 1, and `backup -` writes a file of that name. An unfinished `range recover --json` says `"gave_up": false`. | Seen. |
+| An unfinished `range recover --json` says `"gave_up": false`. | Seen. |
 | `reaches` still charges skipped time, which may slow a takeover after an unconfirmed pause. | Read. |
 | `status` says of a member whose directory was deleted that its disk hangs or is full. | Seen. |
 | One reset late in a slow transfer fails the call, since a failed transfer is excused nothing. | Read. |

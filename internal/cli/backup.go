@@ -22,7 +22,7 @@ import (
 )
 
 type backupCmd struct {
-	File string `arg:"" help:"Where to write the backup."`
+	File string `arg:"" help:"Where to write the backup, or - for standard output."`
 	Data string `placeholder:"DIR" help:"Read a stopped member's directory, and call nobody."`
 	operatorFlags
 	yesFlag
@@ -123,7 +123,7 @@ func isStream(path string) bool {
 func isStdout(path string) bool {
 	info, err := os.Stat(path)
 	stdout, _ := os.Stdout.Stat() // Nil is the same as no file.
-	return err == nil && os.SameFile(info, stdout)
+	return path == "-" || (err == nil && os.SameFile(info, stdout))
 }
 
 func writeToStream(path string, content []byte) (err error) {

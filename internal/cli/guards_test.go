@@ -96,6 +96,8 @@ func TestABackupReachesAStreamOrTheTargetOfALink(t *testing.T) {
 	labtest.Must(t, os.Symlink("/proc/self/fd/1", at("stdout")))
 	printed, err := s.try("backup stdout", 0, "Wrote")
 	check("standard output", []byte(printed), err)
+	printed, err = s.try("backup -", 0, "Wrote")
+	check("a dash", []byte(printed), err)
 
 	labtest.Must(t, syscall.Mkfifo(at("pipe"), 0o600))
 	pipe, err := os.OpenFile(at("pipe"), os.O_RDONLY|syscall.O_NONBLOCK, 0)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -157,7 +156,7 @@ func halfDone(cause error, state string) error {
 
 func parseMember(text string) (leadership.Member, error) {
 	members, err := leadership.ParseMembers(text)
-	if err := cmp.Or(err, CheckReachable(members)); err != nil {
+	if err := cmp.Or(err, admin.CheckNewMembers(members)); err != nil {
 		return leadership.Member{}, cmdline.BadInput(err)
 	}
 	if len(members) > 1 {
@@ -284,15 +283,4 @@ func serveCommand(m leadership.Member, dir string, peers leadership.Members, sec
 		command += " --insecure"
 	}
 	return command
-}
-
-// CheckReachable refuses a wildcard as a member's address, which clients and peers would dial.
-func CheckReachable(members leadership.Members) error {
-	for _, m := range members {
-		if host, _, _ := net.SplitHostPort(m.Addr); net.ParseIP(host).IsUnspecified() {
-			return fmt.Errorf("others cannot reach member %s at %s, and its address is for good: "+
-				"give a name or an IP address of its machine", m.Name, m.Addr)
-		}
-	}
-	return nil
 }

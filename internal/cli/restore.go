@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/dial"
+	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
@@ -189,7 +190,7 @@ func (c restoreCmd) check(
 	}
 	if c.Peers != "" {
 		peers, err = leadership.ParseMembers(c.Peers)
-		if err := cmp.Or(err, CheckReachable(peers)); err != nil {
+		if err := cmp.Or(err, admin.CheckNewMembers(peers)); err != nil {
 			return backup, nil, fmt.Errorf("--peers: %w", err)
 		}
 		if err := c.checkListed(peers); err != nil {

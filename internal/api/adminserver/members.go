@@ -117,6 +117,9 @@ func (s *Server) addMember(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := admin.CheckNewMembers(leadership.Members{member}); err != nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
+	}
 	if known, listed := s.member.Status().Member(member.Name); listed && known.Addr == member.Addr {
 		return s.confirmedStatus(r.Context())
 	}

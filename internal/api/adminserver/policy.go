@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +82,11 @@ func putRule(p *planner.Policy, r admin.Rule) error {
 	if len(r.End) > 0 && string(r.Start) >= string(r.End) {
 		return httpjson.Errorf(http.StatusBadRequest,
 			"%s holds no keys: the start must be before the end", keytext.Span(r.Start, r.End))
+	}
+	isNew := len(p.Rules.Without(r.Name)) == len(p.Rules)
+	if isNew && len(r.Name) > admin.MaxNameBytes {
+		return httpjson.Errorf(http.StatusBadRequest,
+			"the name of rule %.40q is too long: keep to %d bytes", r.Name, admin.MaxNameBytes)
 	}
 	planned := r.Planned()
 	for _, bound := range []keytext.Key{planned.Start, planned.End} {
@@ -208,6 +214,19 @@ func (k settingField) String() string {
 	return fmt.Sprintf("%d%s", n, units[0])
 }
 
+// doubtfulSizes are forms that the parser takes, but perhaps not as they were meant. It would read
+// 1,5GB as 15GB, for example.
+var doubtfulSizes = []struct {
+	form *regexp.Regexp
+	why  string
+}{
+	{regexp.MustCompile(`,`),
+		"a comma is ambiguous, so write 1.5GB or 1500MB, and part settings with spaces"},
+	{regexp.MustCompile(`^0\d`), "a leading zero is ambiguous, so write 100MB or 0.1GB"},
+	{regexp.MustCompile(`[KMGTPE]i?b$`), "that unit means bits, so give bytes, as in 80MB"},
+	{regexp.MustCompile(`^[1-9]\d*\.000\s*[bB]?$`), "that point is ambiguous, so write 1000 or 1"},
+}
+
 func (k settingField) set(text string) error {
 	switch value := k.value.(type) {
 	case *time.Duration:
@@ -226,9 +245,11 @@ func (k settingField) set(text string) error {
 		}
 		*value = text == "true"
 	case *int64:
-		if strings.Contains(text, ",") { // The parser would drop it, and read 1,5GB as 15GB.
-			return httpjson.Errorf(http.StatusBadRequest, "%s cannot be %q: a comma is ambiguous, "+
-				"so write 1.5GB or 1500MB, and part settings with spaces", k.name, text)
+		for _, doubt := range doubtfulSizes {
+			if doubt.form.MatchString(strings.TrimSpace(text)) {
+				return httpjson.Errorf(http.StatusBadRequest,
+					"%s cannot be %q: %s", k.name, text, doubt.why)
+			}
 		}
 		parsed, err := humanize.ParseBytes(text)
 		// The planner adds these up over as many as 1,000 nodes, and the sum must not overflow.

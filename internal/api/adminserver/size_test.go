@@ -15,3 +15,15 @@ func TestASizeWithAFractionOfAByteIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASizeThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
+	for text, isTaken := range map[string]bool{
+		"100MB": true, "80mb": true, "80 MB": true, "0.125GB": true, "1.25GB": true, "1000": true,
+		"0100MB": false, "80Mb": false, "1Gib": false, "1.000": false, "80.000 B": false,
+	} {
+		var size int64
+		if err := (settingField{name: "size", value: &size}).set(text); (err == nil) != isTaken {
+			t.Errorf("%q is read as %d: %v", text, size, err)
+		}
+	}
+}
