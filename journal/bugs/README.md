@@ -45,6 +45,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [boot-dir-on-disk](boot-dir-on-disk.md): a rollback marker that was put back with its disk verified that disk.
 - [boot-dir-put-back](boot-dir-put-back.md): a boot directory on the data's volume verified an old disk.
+- [emptied-boot-dir-costs-recovery](emptied-boot-dir-costs-recovery.md): after its marker was deleted, a member took a plain restart for a reboot.
 - [late-answer-hides-rollback](late-answer-hides-rollback.md): a late message made a member that was put back support a deposed leader.
 - [leader-put-back-quickly](leader-put-back-quickly.md): a leader that is put back within a second gives old timestamps.
 - [members-rolled-back](members-rolled-back.md): members that are all put back to one snapshot repeat IDs, and are not obeyed.
@@ -242,6 +243,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
 - [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.
+- [frozen-node-misses-new-members](frozen-node-misses-new-members.md): a storage node that was paused while all members were replaced does not find the new ones.
 - [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burned a core and flooded its log.
 - [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.
 - [hung-disk-not-repaired](hung-disk-not-repaired.md): a node whose disk hung was not repaired while its ranges were only read.
@@ -251,6 +253,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lock-search](lock-search.md): abandoned locks in a full range stop a node's reads.
 - [lock-versions](lock-versions.md): to find a key's value, the loop reads every version that only locked it.
 - [node-files-readable-by-all](node-files-readable-by-all.md): every local user could read a node's data and its secret.
+- [node-panics-without-inodes](node-panics-without-inodes.md): a node that could not make its next log panicked, and never said why.
 - [read-error-empty-value](read-error-empty-value.md): a failed disk read makes a raw read return an empty value.
 - [read-error-halts-replica](read-error-halts-replica.md): under TLS, a passing read error halts a replica until its node is restarted.
 - [ready-without-split-off-replicas](ready-without-split-off-replicas.md): `ready` passed while a node lacked the ranges that split off in its absence.
@@ -542,6 +545,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.
 - [safe-zone-holds-most-keepers](safe-zone-holds-most-keepers.md): `status` says that a zone can be lost, and its loss stops timestamps.
 - [served-without-a-route](served-without-a-route.md): just after `recover`, `status` says that all keys are served while their routes are refused.
+- [slips-still-accepted](slips-still-accepted.md): odd names, doubtful sizes and a few other slips were taken without a word.
 - [slow-alert-pages-healthy-zones](slow-alert-pages-healthy-zones.md): `MeridianSlowTimestamps` pages for good on a healthy 2+2+1 cluster.
 - [slow-handover](slow-handover.md): a handover that took place was reported as refused.
 - [swapped-address-advice](swapped-address-advice.md): two nodes that swapped addresses were each told to remove the other.
