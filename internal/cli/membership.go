@@ -128,11 +128,12 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	}
 	fmt.Fprint(os.Stderr, added)
 	err = waitFlag{}.watch(ctx, func() (string, error) {
+		group = health.Status{} // Decoding would keep the keys that the answer omits.
 		err := c.api.Get(ctx, "/api/group", &group)
 		if m, listed := group.Member(member.Name); err == nil && !listed {
 			err = fmt.Errorf("%s has been removed meanwhile, so %s stays", member.Name, c.Old)
 		} else if m.Learner || !m.Up {
-			return "waiting for " + member.Name + " to start and catch up", err
+			return describeWaitForVote(group, member.Name), err
 		}
 		return "", err
 	})
@@ -147,6 +148,33 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return halfDone(err, fmt.Sprintf("%s was added, but %s may not be removed", c.New, c.Old))
 	}
 	return present(c.operatorFlags, group, printRemoved(c.Old))
+}
+
+// describeWaitForVote says what a new member's vote waits for.
+func describeWaitForVote(group health.Status, name string) string {
+	if m, _ := group.Member(name); !m.Up {
+		return "waiting for " + name + " to start and catch up"
+	}
+	if outgrown := withOutgrownPeers(group); len(outgrown) > 0 {
+		return fmt.Sprintf("%s runs, but its vote waits until you restart %s with --peers %s",
+			name, words.List("member", outgrown), group.Peers())
+	}
+	for _, m := range group.Members {
+		if m.DelaysVote {
+			return fmt.Sprintf("%s runs, but its vote waits for %s to store the list of members",
+				name, m.Name)
+		}
+	}
+	return "waiting for " + name + " to catch up"
+}
+
+func withOutgrownPeers(group health.Status) (names []string) {
+	for _, m := range group.Members {
+		if m.PeersOutgrown {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // halfDone does not wrap the cause, whose exit code could mean that nothing was changed.
@@ -184,16 +212,23 @@ type addedMember struct {
 	Command string `json:"command"`
 	// Restart names the members that must run with Peers before the new member gets its vote.
 	Restart []string `json:"restart,omitempty"`
+	// votes says that the command is a repeat, and that the member's directory holds a vote.
+	votes bool
 }
 
 func (a addedMember) String() string {
+	if a.votes {
+		return fmt.Sprintf("Member %s is in the group and has its vote already, so there is "+
+			"nothing to do. The group is %s.\n", a.Name, a.Peers)
+	}
 	others := "The others keep running. Give them the same --peers for their next start."
 	if len(a.Restart) > 0 {
 		others = "The group may have outgrown the --peers of " + strings.Join(a.Restart, ", ") +
 			". Restart each with the same --peers, one at a time: the new vote waits for that."
 	}
 	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. "+
-		"Start it with an empty directory:\n\n    %s\n\n%s\n", a.Name, a.Command, others)
+		"Start it with an empty directory, unless you have done so already:\n\n    %s\n\n%s\n",
+		a.Name, a.Command, others)
 }
 
 // addMember adds a member as a learner. It succeeds if the member is there already, so that a
@@ -211,11 +246,10 @@ func addMember(
 		Member:  member,
 		Peers:   peers.String(),
 		Command: serveCommand(member, defaultData(member), peers, f.Certs != ""),
+		Restart: withOutgrownPeers(group),
 	}
-	for _, m := range group.Members {
-		if m.PeersOutgrown {
-			added.Restart = append(added.Restart, m.Name)
-		}
+	if m, listed := group.Member(member.Name); listed {
+		added.votes = !m.Learner
 	}
 	return added, err
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -126,5 +128,36 @@ func TestAMemberThatAnotherHearsIsNotRemovedBeforeItsSuccessorIsAdded(t *testing
 	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
 	if err := command.Run(t.Context()); ExitCode(err) != cmdline.ExitRefused {
 		t.Errorf("the command ends with: %v", err)
+	}
+}
+
+// answering returns the flags for a leader that has one answer to every request.
+func answering(t *testing.T, answer string) operatorFlags {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, answer)
+	}))
+	t.Cleanup(leader.Close)
+	addrs := []string{leader.Listener.Addr().String()}
+	return operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+}
+
+func TestARepeatedReplacementDoesNotAdviseEmptyingAVoter(t *testing.T) {
+	flags := answering(t, `{"members":[{"name":"d","addr":"h:4"}],"former_members":["c"]}`)
+	stdout := divert(t, &os.Stdout)
+	err := memberReplaceCmd{"c", "d=h:4", flags, yesFlag{Yes: true}}.Run(t.Context())
+	if err != nil || strings.Contains(stdout(), "empty") || !strings.Contains(stdout(), "vote") {
+		t.Errorf("the command prints %q, and ends with %v", stdout(), err)
+	}
+}
+
+func TestAReplacementNamesTheRestartThatItWaitsFor(t *testing.T) {
+	var group health.Status
+	members := `{"members":[{"name":"c","up":true},{"name":"d","up":true,"learner":true}]}`
+	if err := json.Unmarshal([]byte(members), &group); err != nil {
+		t.Fatal(err)
+	}
+	group.Members[0].PeersOutgrown = true
+	if wait := describeWaitForVote(group, "d"); !strings.Contains(wait, "restart member c") {
+		t.Error(wait)
 	}
 }

@@ -47,7 +47,7 @@ func (rangeRecoverCmd) Help() string {
 	return `This command can lose acknowledged writes. Use it only if the nodes' disks are lost for
 good. If a node can come back with its disk, bring it back instead: that loses nothing. Nodes that
 are only cut off or suspended stop serving the keys before those are rebuilt. For that, the command
-waits for 45 s after it has given them up.
+waits for 45 to 60 s after it has given them up. A repeated run may wait again.
 
 Each span of keys that has no majority becomes a new range, made from its best surviving replica.
 That replica may lack the last acknowledged writes, so check those spans afterwards. The lost nodes
@@ -149,6 +149,8 @@ func (c rangeRecoverCmd) rebuild(
 		result.Unsearched = appendNew(result.Unsearched, answer.Unsearched)
 		result.Rebuilt = result.Rebuilt || answer.Rebuilt || answer.Done
 		result.Done = answer.Done
+		// A wait or a rebuild shows that some attempt has given them up, even an unseen one.
+		result.GaveUp = result.GaveUp || answer.GaveUp || answer.Wait > 0 || answer.Rebuilt
 		switch {
 		case answer.Done:
 			return result, nil

@@ -65,6 +65,9 @@ func TestAnUnfinishedRebuildListsItsKeys(t *testing.T) {
 			if !strings.Contains(stdout(), "foreseen") || !strings.Contains(stdout(), "surprise") {
 				t.Errorf("the output lacks a span:\n%s", stdout())
 			}
+			if asJSON && !strings.Contains(stdout(), `"gave_up": true`) {
+				t.Errorf("the nodes are not said to be given up:\n%s", stdout())
+			}
 			if asJSON && !strings.Contains(stderr(), "foreseen") {
 				t.Errorf("the plan was not shown:\n%s", stderr())
 			}

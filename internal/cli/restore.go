@@ -47,6 +47,7 @@ Do not run 'meridian init'.
 }
 
 func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
+	hideInfoLogs()
 	return explainInterruption(ctx, c.run(ctx, m), "the restore is not done")
 }
 

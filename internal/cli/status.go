@@ -26,7 +26,8 @@ type statusCmd struct {
 
 func (statusCmd) Help() string {
 	return `Any one member can answer, even without a majority. The exit code is 3 if no ` +
-		`leader answers.
+		`leader answers,
+or timestamps are refused.
 
 The first word is the verdict:
 
@@ -34,7 +35,7 @@ The first word is the verdict:
     DEGRADED     everything is served, but a warning needs attention
     UNKNOWN      there is no evidence of whether something is served
     IMPAIRED     timestamps are served, but some keys are not
-    UNAVAILABLE  no member leads, so timestamps and routes are refused
+    UNAVAILABLE  timestamps are refused: no member leads, or the leader may not serve
 
 Each range is counted as served, unavailable or unknown. The first two need evidence from the
 storage nodes, and the output says how old that evidence may be.
@@ -60,7 +61,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case o.Verdict == health.Unavailable:
-		return cmdline.Unavailable(errors.New("no member leads"))
+		return cmdline.Unavailable(errors.New(o.Summary))
 	case o.Leader == "":
 		return cmdline.Unavailable(errors.New("no leader answers"))
 	case c.Strict && len(o.Warnings) > 0:

@@ -86,8 +86,9 @@ type Join struct {
 }
 
 // FirstRangeRemedy tells an operator how a recovered or restored cluster gets its first range.
-const FirstRangeRemedy = "start the storage nodes that have the data; only if none has ever had " +
-	"any, run `meridian range recover --accept-total-loss`"
+const FirstRangeRemedy = "start the storage nodes that have the data, with an --addr that names " +
+	"these members; only if none has ever had any, " +
+	"run `meridian range recover --accept-total-loss`"
 
 // SetJoin adds a node's extras to its description.
 func SetJoin(store *metapb.Store, j Join) {

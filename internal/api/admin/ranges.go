@@ -62,6 +62,7 @@ type RangeRecovery struct {
 	Locked     []keytext.Key `json:"locked_keys,omitempty"`
 	Unsearched []Unsearched  `json:"unsearched,omitempty"`
 	// GaveUp says that this attempt has given the Lost nodes up for good, and done nothing else.
+	// In the result of a whole command, it says that they are known to have been given up.
 	GaveUp bool `json:"gave_up"`
 	// Wait is how much longer the rebuild must wait for lost nodes that still run to stop serving.
 	Wait time.Duration `json:"wait_ns"`

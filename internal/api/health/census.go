@@ -32,6 +32,8 @@ type Census struct {
 	// Ailing lists, by state, the nodes that are neither up nor removed. It also lists those that
 	// are full, copy slowly or are in maintenance, so a node may appear more than once.
 	Ailing map[planner.Cause][]rangemap.NodeID `json:"ailing"`
+	// GivenUp are the lost nodes that can never return, and that have yet to be removed.
+	GivenUp []rangemap.NodeID `json:"given_up,omitempty"`
 	// Unlabelled are the nodes that hold replicas, and lack a zone or a rack although others have
 	// one. Any of them may really stand in another's rack.
 	Unlabelled []rangemap.NodeID `json:"unlabelled,omitempty"`
@@ -166,6 +168,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	}
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
+	c.GivenUp = givenUpAmong(records)
 	c.Banned = bansOf(records)
 	c.Unverified = leader.Missed().Unverified
 	c.GCHeld = DescribeGCHold(leader.GCHold())
@@ -221,6 +224,15 @@ func bansOf(nodes []placement.Node) (bans []Ban) {
 		}
 	}
 	return bans
+}
+
+func givenUpAmong(nodes []placement.Node) (ids []rangemap.NodeID) {
+	for _, n := range nodes {
+		if n.Lost && !n.Displaced && n.State != rangemap.Removed {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 func refusalsOf(nodes []placement.Node) map[rangemap.NodeID]string {
