@@ -38,3 +38,25 @@ func expectFinalizingAgain(t *testing.T, silentNodes ...uint64) {
 		return err
 	})
 }
+
+func TestOneFinalizedNodeShowsThatAnAbsentOneMayHaveNotaries(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	a := g.members[0]
+	g.recoveries.Add(1)
+	a.lead()
+	a.startProcess(store(8))
+	grant, _ := a.startProcess(store(7))
+	beat := heartbeatOf(7, grant.Incarnation)
+	for _, level := range []uint64{1, 2} {
+		beat.DiskFormatLevel = level
+		_, err := a.pd.StoreHeartbeat(a.ctx, beat.Encode(header()))
+		labtest.Must(t, err)
+		if mayHave := a.leader().MayHaveUnknownSeats(8); mayHave != (level == 2) {
+			t.Errorf("beside a node at level %d, the answer is %v", level, mayHave)
+		}
+	}
+}

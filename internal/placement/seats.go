@@ -138,6 +138,20 @@ func (l *Leader) DurableSeats(id rangemap.NodeID) seats.Seats {
 	return nil
 }
 
+// MayHaveUnknownSeats says that a node may rely on notaries which a restore has forgotten. It goes
+// by the level of the nodes' disks, since the log's may be behind (level1_restored.go).
+func (l *Leader) MayHaveUnknownSeats(id rangemap.NodeID) (mayHave bool) {
+	if l.fence.Generation == 1 || len(l.DurableSeats(id)) > 0 {
+		return false
+	}
+	l.ranges.besideLookups(func(*rangemap.Map) {
+		for _, node := range l.nodes {
+			mayHave = mayHave || node.DiskFormatLevel >= seatsFormatLevel
+		}
+	})
+	return mayHave
+}
+
 func (l *Leader) seatsLoop() {
 	for l.ctx.Err() == nil {
 		l.reviewSeatsUntilAChange()

@@ -79,6 +79,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [expired-signer-forgets-revocation](expired-signer-forgets-revocation.md): a restore after the members' certificates had expired forgot a saved revocation.
 - [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
 - [operators-told-what-is-not-so](operators-told-what-is-not-so.md): commands and the manual misled an operator during recoveries and changes of members.
+- [rebuild-overlooks-forgotten-notaries](rebuild-overlooks-forgotten-notaries.md): after a restore had undone finalizing, a rebuild skipped its check of notaries.
 - [restore-locks-directory-late](restore-locks-directory-late.md): `restore` found its directory in use only after the keepers had promised.
 - [restore-of-older-group-never-forms](restore-of-older-group-never-forms.md): a restored group did not form if a member had been added since the backup.
 - [restore-revives-silence](restore-revives-silence.md): a restore brought back a silence that had ended, so `node remove` gave up a node that was away for 3 s.

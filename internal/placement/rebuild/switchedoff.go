@@ -36,6 +36,10 @@ func (a *attempt) mustBeOff() (nodes []rangemap.NodeID) {
 		if n.State == rangemap.Removed || slices.Contains(a.switchedOff, n.ID) {
 			continue
 		}
+		if a.coordinator.MayHaveUnknownSeats(n.ID) {
+			nodes = append(nodes, n.ID) // They may all be lost too.
+			continue
+		}
 		// A node that has no notaries is stopped by a survivor of its range, if there is one.
 		notaries := a.coordinator.DurableSeats(n.ID)
 		if (len(notaries) == 0 && hasTotalLoss) || notaries.CouldAnswerBanned(a.isUnaware) {

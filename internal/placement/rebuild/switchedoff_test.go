@@ -122,3 +122,19 @@ func TestARebuildNeedsTheOperatorsWordIfARestoreCouldMissIt(t *testing.T) {
 		}
 	}
 }
+
+// restoredScene has a log that does not know the notaries of node 2.
+type restoredScene struct{ seatedScene }
+
+func (restoredScene) MayHaveUnknownSeats(id rangemap.NodeID) bool { return id == 2 }
+
+func TestARebuildNeedsTheOperatorsWordIfARestoreForgotTheNotaries(t *testing.T) {
+	for _, off := range [][]rangemap.NodeID{nil, {2}} {
+		s := restoredScene{seatedScene{scene: new(scene)}}
+		outcome, err := Attempt(t.Context(), s, s, Request{SwitchedOff: off})
+		if outcome.Rebuilt != (off != nil) || (len(s.givenUp) > 0) != (off != nil) {
+			t.Errorf("with %v switched off, rebuilt: %v, with the error %v",
+				off, outcome.Rebuilt, err)
+		}
+	}
+}
