@@ -41,7 +41,11 @@ func TestAnUnfinishedRebuildListsItsKeys(t *testing.T) {
 			spans := []admin.DeadSpan{{Start: []byte("foreseen")}, {Start: []byte("surprise")}}
 			answers := []admin.RangeRecovery{{Spans: spans[:1]}, {Spans: spans, Rebuilt: true}}
 			var calls atomic.Int32
-			answer := func(w http.ResponseWriter, _ *http.Request) {
+			answer := func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != rangeRecoverPath {
+					json.NewEncoder(w).Encode(struct{}{})
+					return
+				}
 				call := int(calls.Add(1))
 				if call > len(answers) {
 					http.Error(w, `{"error":"another generation leads"}`, http.StatusBadRequest)
