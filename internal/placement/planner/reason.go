@@ -172,7 +172,8 @@ var wording = map[Cause]string{
 	Small:           "it and its neighbour are small and cold",
 	Settled:         "nothing needs to move",
 	Unreported:      "this leader has accepted no report of it yet, or its leader is gone",
-	NoMajority:      "a majority of its replicas is out of touch: bring their nodes back",
+	NoMajority: "a majority of its replicas is out of touch: bring their nodes back, " +
+		"or if they are lost for good, see `meridian range recover`",
 	MostlySilent: "most nodes are silent at once, " +
 		"which points at the network and not at their disks: planning waits for them",
 	Paused:   "planning is paused: resume it to go on",
