@@ -374,8 +374,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
 - [repair-wait-overflows](repair-wait-overflows.md): a `repair_wait` of decades acted as a short one.
-- [rule-changed-beside-absence](rule-changed-beside-absence.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.
+- [raised-rule-breaks-spread-in-maintenance](raised-rule-breaks-spread-in-maintenance.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.
 - [slow-copies](slow-copies.md): repair never finishes over slow links.
+- [split-reports-another-split](split-reports-another-split.md): `range split --key` reports success after somebody else's split.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.

@@ -225,6 +225,9 @@ func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 	c := p.countVoters(r)
 	c.voters++
 	if !p.hasSurplus(r, c) {
+		if p.takesDomainOfFrom(r, m) {
+			return m.From
+		}
 		return 0
 	}
 	// A move that was adopted without a handoff does not say whose replica it replaces.

@@ -67,17 +67,17 @@ func (p *Planner) misplacements(r *rangemap.Range, rule *rule) (wrong []Reason) 
 			wrong = append(wrong, Reason{Cause: SpreadBroken, Node: n.ID})
 		}
 	}
+	penalty := rule.penalty(voters)
+	if rule.zoneExcess(penalty) > 0 {
+		wrong = append(wrong, Reason{Cause: WrongZone})
+	}
 	if len(voters) != rule.Replicas {
 		return wrong // Only placements of one size can be compared by their penalties.
 	}
-	penalty := rule.penalty(voters)
 	// What the rule does not insist on can wait for a merge or a repair, which will change it.
 	couldDoBetter := penalty > rule.leastPenalty && p.mergePartner(r.ID) == 0 &&
 		!p.lacksReplicas(r)
-	switch {
-	case rule.zoneExcess(penalty) > 0:
-		wrong = append(wrong, Reason{Cause: WrongZone})
-	case couldDoBetter && penalty > rule.leastPenalty+1:
+	if couldDoBetter && penalty > rule.leastPenalty+1 && rule.zoneExcess(penalty) == 0 {
 		wrong = append(wrong, Reason{Cause: Crowded})
 	}
 	// A penalty is odd if no replica is on a node that should lead.

@@ -16,10 +16,19 @@ func (p *Planner) leaverOf(r *rangemap.Range, m *move) rangemap.NodeID {
 	if !m.replacesFrom || !hasReplicaOn(r, m.From) {
 		return p.leastNeededVoter(r, m.From, m.To)
 	}
+	leaver := p.replacedBy(r, m)
+	if copied, ok := r.On(m.To); ok && !copied.Learner && p.spreadNeeds(r, p.node(leaver)) {
+		return p.leastNeededVoter(r, m.To, 0) // The rule has changed since the copy began.
+	}
+	return leaver
+}
+
+// replacedBy returns the voter whose place is taken by a copy that was made to replace From.
+func (p *Planner) replacedBy(r *rangemap.Range, m *move) rangemap.NodeID {
+	copied, _ := r.On(m.To)
 	if from, _ := r.On(m.From); p.isMissed(r, from) {
 		return m.From
 	}
-	copied, _ := r.On(m.To)
 	if !copied.Learner && p.isMissed(r, copied) && !p.node(m.To).Maintenance {
 		return m.To // The new voter has failed, so the move is undone.
 	}
@@ -95,6 +104,17 @@ func (p *Planner) addsClash(r *rangemap.Range, joiner, leaver rangemap.NodeID) b
 	return rule.countClashes(after) > rule.countClashes(before)
 }
 
+// spreadNeeds says that a voter is meant to stay, and that without it the range would be in fewer
+// domains than its rule's Spread asks for.
+func (p *Planner) spreadNeeds(r *rangemap.Range, n *node) bool {
+	rule := p.rules.at(r.Start)
+	if rule.level < 0 || !n.wanted() || !rule.allows(n) {
+		return false
+	}
+	others := p.voterNodes(r, n.ID, nil)
+	return !rule.clashes(n, others) && len(others)-rule.countClashes(others) < rule.Replicas
+}
+
 // wouldBreakSpread is for a copy whose learner has no vote yet. The rule or the labels may have
 // changed since its target was chosen.
 func (p *Planner) wouldBreakSpread(r *rangemap.Range, m *move) bool {
@@ -103,7 +123,16 @@ func (p *Planner) wouldBreakSpread(r *rangemap.Range, m *move) bool {
 	}
 	c := p.countVoters(r)
 	c.voters++
-	return !p.hasSurplus(r, c) || p.addsClash(r, m.To, p.leaverOf(r, m))
+	if !p.hasSurplus(r, c) {
+		return !p.takesDomainOfFrom(r, m)
+	}
+	return p.addsClash(r, m.To, p.leaverOf(r, m))
+}
+
+// takesDomainOfFrom says that a copy keeps the rule's Spread only if From goes. The two are then
+// swapped even if the range has too few voters.
+func (p *Planner) takesDomainOfFrom(r *rangemap.Range, m *move) bool {
+	return p.addsClash(r, m.To, 0) && !p.addsClash(r, m.To, m.From)
 }
 
 // leastNeededVoter picks the voter that a range can best do without, when no move says which.
@@ -157,15 +186,16 @@ func (p *Planner) possibleLeavers(
 		return p.isMissed(r, replica)
 	}
 	if joining == nil && p.hasSurplus(r, p.countVoters(r)) {
+		narrow(func(n *node) bool { return !p.spreadNeeds(r, n) })
 		narrow(func(n *node) bool { return p.safe(r, Step{Kind: Remove, Node: n.ID}) })
 	}
 	if copied != 0 {
-		narrow(func(n *node) bool { return !p.addsClash(r, copied, n.ID) })
 		due := p.dueForRepair(r)
 		narrow(func(n *node) bool {
 			voter, _ := r.On(n.ID)
 			return !p.isExcused(r, voter) || slices.Contains(due, n.ID)
 		})
+		narrow(func(n *node) bool { return !p.addsClash(r, copied, n.ID) })
 	}
 	if slices.ContainsFunc(leavers, isMissed) && p.allAwayMayReturn(r) {
 		// A move within one zone or rack may have been cut short by a loss in another.

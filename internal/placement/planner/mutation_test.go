@@ -162,3 +162,28 @@ func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// These also show that each of the simulator's judgements of orders can fail.
+func TestRemovedRespectForOrdersIsCaught(t *testing.T) {
+	for _, c := range []struct{ name, file, old, new, test, harm string }{
+		{"a hard spread", "leaver.go", "narrow(func(n *node) bool { return !p.spreadNeeds(r, n) })",
+			"", "TestRandomOrders/281", "against a spread"},
+		{"a pause", "queue.go", "!p.policy.Paused || t.request != nil", "true",
+			"TestRandomOrders/400", "against a pause"},
+		{"maintenance", "leaver.go", "keepsPlace := p.isExcused(r, voter)", "keepsPlace := false",
+			"TestAMoveDropsItsOwnLeaver", "against maintenance"},
+		{"a request", "leaver.go", " || p.namedLeaver(r) == m.From", "",
+			"TestACopyStandsInForARepair", "against a request"},
+		{"counts", "held.go", " breaches: p.breaches,", "", "TestRandomOrders/400", "miscounted"},
+		{"a drain", "assess.go", "case n.State == rangemap.Draining:", "case false:",
+			"TestRandomOrders/581", "not drained"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{
+				File: path.Join("internal/placement/planner", c.file), Old: c.old, New: c.new,
+			}
+			mutant.Caught(t, "./internal/lab/sim/placesim", c.test, c.harm, edit)
+		})
+	}
+}

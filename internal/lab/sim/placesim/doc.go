@@ -47,14 +47,17 @@
 //     set.
 //   - rule adds a placement rule. Its --start and --end count the ranges as they were laid out,
 //     from 0, so 1.5 is the middle of the second.
+//   - drain NODES drains them, and maintenance NODES lasts until maintenance NODES --end.
 //   - request KIND --range R asks for one move: add-learner, transfer, split, merge or cancel.
 //   - expect repaired, balanced and placed each require that --within some time. Balanced means
 //     that every node is within 5% of the mean disk use. expect cool requires that --for some time
 //     no node's load is above --over-mean times the mean, and expect still that no step is planned.
+//   - expect drained requires that every draining node is empty --within some time, and expect
+//     counted that the counts behind `meridian status` are true.
 //
 // # The report
 //
-// The first four of these keys must be zero in every scenario.
+// The first five of these keys must be zero in every scenario.
 //
 //   - unsafe_steps counts planned steps that would have left a range without a healthy majority, or
 //     with fewer voters than its rule asks for. The planner need not know of a death in the last 20
@@ -64,6 +67,8 @@
 //     although its map had them wrong.
 //   - stale_commands counts steps for a range or node that the coordinator had not heard from in
 //     its term.
+//   - disobeyed counts steps against a hard spread, maintenance, a pause or a requested move. It is
+//     left out if there are none.
 //   - over_bound is how much worse the run was than the best possible, as a factor: in time for a
 //     repair that used every budget in full, and in bytes moved for balancing.
 //   - delay_by_copies is the mean factor by which copies raised the nodes' latency.

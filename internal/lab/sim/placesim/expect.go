@@ -10,6 +10,8 @@ type expectCmd struct {
 	Balanced expectBalancedCmd `cmd:"" help:"Until every node is within 5% of the mean use, and moves have stopped."`
 	Cool     expectCoolCmd     `cmd:"" help:"No node is much busier than the mean, and no move has been undone."`
 	Placed   expectPlacedCmd   `cmd:"" help:"Until every range has the zones and the leader that its rule asks for."`
+	Drained  expectDrainedCmd  `cmd:"" help:"Until every draining node is empty."`
+	Counted  expectCountedCmd  `cmd:"" help:"Until the planner's counts of ranges are true."`
 	Still    expectStillCmd    `cmd:"" help:"Nothing moves."`
 }
 

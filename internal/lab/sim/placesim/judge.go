@@ -62,6 +62,7 @@ func (w *World) judgeStep(step planner.Step) {
 		w.report.UnsafeSteps++
 		w.trace("UNSAFE %v", step)
 	}
+	w.judgeByOrders(r, step)
 	cause := step.Reason.Cause
 	if w.judge.awaitingRepair && (cause == planner.ReplicaLost || cause == planner.LastCopies) {
 		w.judge.awaitingRepair = false

@@ -65,7 +65,7 @@ func TestACopyStandsInForARepairOnlyIfTheSpreadAndTheOperatorAllow(t *testing.T)
 		w.then(t, "run 2s\nkill --node %d", dead.ID)
 		w.awaitTick(t, "a removal", func() bool { return r.on(leaver) == nil || r.on(dead) == nil })
 		if (r.on(dead) == nil) != isRepair {
-			t.Errorf("%q dropped the wrong replica", order)
+			t.Errorf("%q dropped the wrong replica: %v", order, w.Report().Misses)
 		}
 	}
 }

@@ -29,6 +29,9 @@ func (w *World) setPolicy(next planner.Policy) error {
 	return w.operate(func(p *planner.Planner) error {
 		err := p.CheckPolicy(next)
 		if err == nil {
+			if next.Paused && !w.policy.Paused {
+				w.notePause()
+			}
 			w.policy = next
 			p.SetPolicy(next)
 		}
@@ -136,9 +139,16 @@ func (c *drainCmd) Run(w *World) error {
 	return w.editRecords(c.someNodes, check, func(n *node) { n.State = rangemap.Draining })
 }
 
-type maintenanceCmd struct{ someNodes }
+type maintenanceCmd struct {
+	someNodes
+	End bool
+}
 
 func (c *maintenanceCmd) Run(w *World) error {
+	if c.End {
+		allow := func(*planner.Planner, ...rangemap.NodeID) error { return nil }
+		return w.editRecords(c.someNodes, allow, func(n *node) { n.Maintenance = false })
+	}
 	return w.editRecords(c.someNodes, (*planner.Planner).CheckMaintenance, func(n *node) {
 		n.Maintenance = true
 	})

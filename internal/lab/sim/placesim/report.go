@@ -3,6 +3,7 @@ package placesim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,13 +26,15 @@ type Report struct {
 	Ranges     int     `json:"ranges"`
 	SimulatedS float64 `json:"simulated_s"`
 
-	// These four must be zero in every scenario.
+	// These five must be zero in every scenario.
 	UnsafeSteps    int `json:"unsafe_steps"`
 	BudgetBreaches int `json:"budget_breaches"`
 	StaleCommands  int `json:"stale_commands"`
 	// FalseConfirmations counts the ranges that a digest made fresh, though the range map had them
 	// wrong.
 	FalseConfirmations int `json:"false_confirmations"`
+	// Disobeyed counts the steps that went against each kind of operator's order.
+	Disobeyed map[string]int `json:"disobeyed,omitempty"`
 
 	// OverBound is the time of a repair, or the bytes that balancing moved, divided by the least
 	// that is possible.
@@ -119,6 +122,9 @@ func (w *World) Report() Report {
 	none(r.BudgetBreaches, "budget breaches")
 	none(r.StaleCommands, "stale commands")
 	none(r.FalseConfirmations, "false confirmations")
+	for _, order := range slices.Sorted(maps.Keys(r.Disobeyed)) {
+		none(r.Disobeyed[order], "steps against "+order)
+	}
 	return r
 }
 

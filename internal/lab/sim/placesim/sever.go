@@ -39,6 +39,10 @@ func (l *severedLink) parts(a, b *node) bool {
 func (w *World) tellOfLinks() {
 	if w.severed != nil && w.coordinator.planner != nil {
 		w.coordinator.planner.UseLinks(w.hears)
+		w.coordinator.planner.UseCuts(func(id, peerID uint64) bool {
+			return w.connected(w.nodes[id-1]) &&
+				!w.hears(rangemap.NodeID(id), rangemap.NodeID(peerID))
+		})
 	}
 }
 

@@ -68,6 +68,7 @@ type World struct {
 	// namedLeavers outlasts every coordinator, as the policy does.
 	namedLeavers []planner.NamedLeaver
 	judge        judge
+	orders       orders
 	report       Report
 }
 
@@ -148,7 +149,10 @@ func NewWorld(options Options) *World {
 		events:  map[time.Duration][]func(){},
 		policy:  planner.DefaultPolicy(),
 		judge:   judge{movedOffAt: map[position]time.Duration{}},
-		report:  Report{Seed: options.Seed, Applied: map[planner.Kind]int{}},
+		orders:  newOrders(),
+		report: Report{
+			Seed: options.Seed, Applied: map[planner.Kind]int{}, Disobeyed: map[string]int{},
+		},
 
 		unreported: map[*node][]*keyRange{},
 	}
