@@ -209,6 +209,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [promise-check-of-routes-and-zones](runs/promise-check-of-routes-and-zones.md) | Its scenarios for the route feed, pins, zones and garbage collection, and what they found. |
 | [promise-check-of-fleets](runs/promise-check-of-fleets.md) | Its scenarios for large fleets, bad links between members, digests and contention. |
 | [promise-check-of-the-shield](runs/promise-check-of-the-shield.md) | A record under TLS, with five members, relays and a large fleet, judged by another checker. |
+| [promise-check-beside-lasting-faults](runs/promise-check-beside-lasting-faults.md) | A record of the clients under TLS, in uneven zones, beside faults that stay. |
+| [check-of-the-leads](runs/check-of-the-leads.md) | Which leads could be shown, which held, and which were not examined. |
 | [promise-check-of-recoveries](runs/promise-check-of-recoveries.md) | A record of every client, through power cuts, recoveries and a restore, with a verdict on each promise. |
 | [cost-of-the-fixes-since-92fad4cc](runs/cost-of-the-fixes-since-92fad4cc.md) | Timestamps, failovers and transfers, timed alternately against 92fad4cc. |
 | [outages-without-a-script](runs/outages-without-a-script.md) | Tries at repeating the pauses beside a lost zone, and the slow return of a fleet. |

@@ -37,6 +37,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-disks-never-elect](slow-disks-never-elect.md): with slow disks, a short pause leaves running members without a leader for a minute.
 - [slow-leader-keeps-lead](slow-leader-keeps-lead.md): a leader too slow for a lease kept a sound majority from serving.
 - [stop-demotes-slow-member](stop-demotes-slow-member.md): stopping one member during another's slow write left no majority.
+- [throttled-followers-stop-timestamps](throttled-followers-stop-timestamps.md): two followers that pause for over 0.2 s in every round trip stop timestamps.
 - [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.
 - [unapplied-demotion](unapplied-demotion.md): a deposed leader passed the quorum check.
 - [vote-back](vote-back.md): a member that was paused stays without its vote for up to a minute.
