@@ -97,5 +97,5 @@ tells `client-go` from PD's client alone, so that one loses them too. A mark tha
 ## What is still open
 
 - A client that had cached the nodes' addresses before the refusal began can still reach a thief, until it restarts.
-- Clients in other languages are not recognised, and are served without the guards. They do not share PD's Go client.
+- Clients in other languages are not recognised, and were served [without the guards](bugs/unknown-client-unguarded.md) at first. They do not share PD's Go client.
 - The thief of a relay's certificate and a storage node's together can name that node for any key, since routes carry no proof.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
@@ -68,8 +69,10 @@ func (t transaction) prewrite(
 ) (obstacle *kvrpcpb.KeyError, _ error) {
 	change := *t.change
 	change.Assertion = assertion
+	route := *t.at.Route
+	route.RequestSource = txn.RequestSource // The commit timestamp is taken after the prewrite.
 	reply, err := t.at.Node.KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
-		Context:        t.at.Route,
+		Context:        &route,
 		Mutations:      []*kvrpcpb.Mutation{&change},
 		PrimaryLock:    change.Key,
 		StartVersion:   t.start,

@@ -2,8 +2,9 @@ package kvapi
 
 // client-go can commit with an old timestamp, take routes from a storage node, and cache what a
 // false lock has told it. Package client/txn does none of that. So a node refuses client-go, unless
-// the cluster's setting admit_client_go is on. Only then does the node run the guard against old
-// commit timestamps (readmarks.go), which records the reads of every client.
+// the cluster's setting admit_client_go is on. Only then does the node record the reads of every
+// client, for the guard against old commit timestamps (readmarks.go). A client that is neither of
+// the two is served with that guard, at the price of a timestamp for each of its prewrites.
 //
 // Each node learns of a change at its own next heartbeat. That is safe, because each node answers
 // only for its own prewrites: it acknowledges one of client-go only once the transaction must

@@ -50,7 +50,7 @@ func TestMutantsOfAdmissionAreCaught(t *testing.T) {
 	)
 	for name, m := range map[string]struct{ run, file, old, new, says string }{
 		"every prewrite tells the primary": {asksNobody, "calls.go",
-			"admission == Refused || isFromOwnClient(req.Context)", "admission == Refused",
+			"if isFromOwnClient(req.Context) {", "if admission == Refused {",
 			"the node has asked"},
 		"every outcome is checked": {asksNobody, "calls.go",
 			"(isFromOwnClient(req.Context) || !s.ranges.PeersMayLie())", "!s.ranges.PeersMayLie()",

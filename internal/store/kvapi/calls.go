@@ -65,11 +65,15 @@ func (s *server) KvPrewrite(
 		return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{conflict}}, nil
 	}
 	prewrite := s.prewrite
-	if admission == Refused || isFromOwnClient(req.Context) {
+	if isFromOwnClient(req.Context) {
 		// Its commit timestamp will be new, and so above every read that misses these locks.
 		prewrite = func(ctx context.Context, req *kvrpcpb.PrewriteRequest) (mvcc.Result, error) {
 			return propose(ctx, s.ranges, req.Context, req)
 		}
+	} else if admission != Admitted {
+		// An unknown client is guarded even if it has not asked for that. If it does not know to
+		// try a later commit timestamp, its commit fails.
+		req.MinCommitTs = max(req.MinCommitTs, req.StartVersion+1)
 	}
 	result, err := prewrite(ctx, req)
 	for err == nil && s.rollBackLateLocks(ctx, req, result) {

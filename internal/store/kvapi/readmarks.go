@@ -185,7 +185,7 @@ func (m *readMarks) commitAbove(
 	m.mu.Lock()
 	unknownUntil := max(ledSince, m.implausibleAt)
 	if m.isPaused.Load() {
-		unknownUntil = m.issued.asks.Load() // The pause began while the prewrite was under way.
+		unknownUntil = m.issued.asks.Load() // Only the oracle knows of these reads.
 	}
 	doubted := m.doubted
 	doubtedAt := m.doubtedAt
