@@ -180,7 +180,7 @@ func (l *lab) newStoreThief(m *machine, header *pdpb.RequestHeader, nodes []uint
 func (l *lab) registerThief(header *pdpb.RequestHeader) (nodes []uint64) {
 	l.await("registering the thief's nodes", func() string {
 		t := l.newStoreThief(l.leaderFirst()[0], header, nil)
-		for len(nodes) < 2 {
+		for len(nodes) < 2 { // The second is refused until the first has been silent for 2 s.
 			fresh, err := t.server.AllocID(l.load, &pdpb.AllocIDRequest{Header: header})
 			if !isGranted(fresh, err) {
 				return fmt.Sprint("there is no ID: ", fresh, err)

@@ -1288,3 +1288,11 @@ The upgrade tests now repeat a command after that answer, and after no other. Ne
 
 `TestARangeThatShrankUnseenToOneReplicaGetsIn` had the removed node answer `Unaffected`. It now answers `Left`, as such a node does since [the fix](bugs/only-replica-gets-no-route.md).
 The old answers are also what a thief can bring about, so `TestOneEmptyVoterDoesNotLetAnotherClaimToBeAlone` now demands that they change no route. This awaits its second reading.
+
+## Tests that relied on an unsafe default
+
+A new cluster [refuses timestamps to PD's unwrapped client](bugs/unwrapped-pd.md), which `client-go` has inside. The tests of its other refusals, in `txntest` and
+`TestClientGoNeverReachesAThief`, now set `admit_unwrapped_pd` first. The scenario `refused-calls` gives it its start timestamps. Other tests open PD's client with `stockclient.Dial`.
+
+A node [cannot join under a live node's name](bugs/shared-node-name.md). Tests in which one certificate registers several nodes now wait 2 s after the first,
+and go on as before. No assertion has changed. These changes have had no second reading.

@@ -29,6 +29,14 @@ type fleet struct {
 func newFleet(t *testing.T, corroborates bool) *fleet {
 	g := newEmptyGroup(t)
 	f := &fleet{g, g.members[0].leader(), map[rangemap.NodeID]*placement.Session{}}
+	// A node can join under another's name only while that one is silent.
+	for _, id := range []rangemap.NodeID{4, 7} {
+		if id == 7 {
+			time.Sleep(registry.AliveWithin)
+		}
+		_, err := f.leader.Register(g.ctx, f.joiner(id, corroborates))
+		labtest.Must(t, err)
+	}
 	for id := rangemap.NodeID(1); id <= 7; id++ {
 		joiner := f.joiner(id, corroborates)
 		_, err := f.leader.Register(g.ctx, joiner)

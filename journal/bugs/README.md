@@ -437,6 +437,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [reverse-scan-first-range](reverse-scan-first-range.md): a reverse scan of `client-go` fails if its range is just then merged into the first.
 - [rollback-drops-admission](rollback-drops-admission.md): a rollback to 0.1.1 dropped `admit_client_go`.
 - [unwrapped-pd](unwrapped-pd.md): PD's unwrapped Go client was served, and could return wrong timestamps.
+- [unknown-client-unguarded](unknown-client-unguarded.md): an unknown client's old commit timestamp could change a snapshot.
+- [shared-node-name](shared-node-name.md): a new storage node could join under a live node's certificate name.
 - [machine-script-insecure](machine-script-insecure.md): `deploy/machine.sh` turned TLS off by itself.
 - [snapshot-keeps-outcomes](snapshot-keeps-outcomes.md): a snapshot of `txnkv` that is moved back can read half a transaction.
 - [stock-forgets-relays](stock-forgets-relays.md): a stock client that reaches no member forgets its other relays.

@@ -236,6 +236,9 @@ func (t *Table) Admit(
 		}
 		changed = append(changed, occupant)
 	}
+	if err := t.checkOwnName(m, j); err != nil {
+		return nil, err
+	}
 	if t.Nodes[j.ID] == nil && j.mayHoldKeys() && t.Generation > 1 {
 		// A restore has forgotten the node, and it would be heard before BannedRecords next runs.
 		record.BannedBy = t.findAccusers(t.revocations(), j.ID)[j.ID]

@@ -33,6 +33,29 @@ func (r *Record) bindTo(caller trust.Caller) error {
 	return r.CheckHolder(caller)
 }
 
+// checkOwnName refuses a new node that has the certificate name of a live one, since nodes of one
+// name are not protected from each other. A name that two nodes share already has nothing left to
+// lose. A silent node's name is not refused, because j may be that node on a new disk.
+func (t *Table) checkOwnName(m *rangemap.Map, j Joiner) error {
+	mayBeForgotten := t.Generation > 1 && j.Claim.Above+j.Claim.Incarnation.Number != 0
+	if j.Caller.Name == "" || t.Nodes[j.ID] != nil || mayBeForgotten {
+		return nil
+	}
+	var namesakes []Record
+	for id, node := range t.Nodes {
+		counts := !node.Record.Gone() || uint64(id) == j.Replaces
+		if counts && node.Record.Holder == j.Caller.Name {
+			namesakes = append(namesakes, node.Record)
+		}
+	}
+	if len(namesakes) != 1 || namesakes[0].Gone() || !t.heardLately(m, namesakes[0].ID) {
+		return nil
+	}
+	return fmt.Errorf("%w: node %d at %s is running with the certificate name %s: give each node "+
+		"a name of its own, with `meridian cert issue --role store --name NAME`",
+		errRefused, namesakes[0].ID, namesakes[0].Addr, j.Caller.Name)
+}
+
 // CheckLeader refuses a report from anyone but the holder of the range's leader.
 func (t Nodes) CheckLeader(caller trust.Caller, r *rangemap.Range) error {
 	if caller.Name == "" || t[r.Leader] == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -61,8 +63,8 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 		return refusal
 	}
 	rogue := guestPD(t, guest(t, c, trust.Store, "rogue"), c.Members[0])
-	honest := guestPD(t, guest(t, c, trust.Store, "honest"), c.Members[0])
-	checkThatANodeJoins := func(after string) {
+	checkThatANodeJoins := func(name, after string) {
+		honest := guestPD(t, guest(t, c, trust.Store, name), c.Members[0])
 		id, err := honest.AllocID(labtest.Context(t), &pdpb.AllocIDRequest{Header: header})
 		labtest.Must(t, err)
 		if refusal := register(honest, id.Id, 0); refusal != "" {
@@ -74,8 +76,9 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 		register(rogue, 1000, 1<<bits-1)
 		register(rogue, 1<<bits-1, 0)
 	}
-	checkThatANodeJoins("a node claimed the highest IDs")
+	checkThatANodeJoins("first", "a node claimed the highest IDs")
 
+	time.Sleep(registry.AliveWithin) // A name is shared only with a silent node.
 	var refusal string
 	for id := uint64(2000); id < 4100 && refusal == ""; id++ {
 		refusal = register(rogue, id, 0)
@@ -83,5 +86,5 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 	if !strings.Contains(refusal, "store rogue has registered") {
 		t.Errorf("one certificate registers nodes without end: %q", refusal)
 	}
-	checkThatANodeJoins("one certificate registered all that it could")
+	checkThatANodeJoins("second", "one certificate registered all that it could")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -41,6 +42,9 @@ func registerNodes(
 			break
 		}
 		ids = append(ids, id)
+		if len(ids) == 1 {
+			time.Sleep(registry.AliveWithin) // A name is shared only with a silent node.
+		}
 	}
 	return ids
 }

@@ -90,8 +90,13 @@ func (r routeReader) registerNode() *metapb.Peer {
 	id, err := r.pd.AllocID(ctx, &pdpb.AllocIDRequest{Header: r.header})
 	labtest.Must(r.t, err)
 	node := &metapb.Store{Id: id.Id, Address: fmt.Sprintf("n%d.invalid:1", id.Id)}
-	_, err = r.pd.PutStore(ctx, &pdpb.PutStoreRequest{Header: r.header, Store: node})
-	labtest.Must(r.t, err)
+	labtest.Await(r.t, func() error { // A name's second node waits until its first is silent.
+		answer, err := r.pd.PutStore(ctx, &pdpb.PutStoreRequest{Header: r.header, Store: node})
+		if refusal := answer.GetHeader().GetError(); refusal != nil {
+			return fmt.Errorf("the node is refused: %v", refusal)
+		}
+		return err
+	})
 	return &metapb.Peer{Id: 9000 + id.Id, StoreId: id.Id}
 }
 
