@@ -1294,5 +1294,7 @@ The old answers are also what a thief can bring about, so `TestOneEmptyVoterDoes
 A new cluster [refuses timestamps to PD's unwrapped client](bugs/unwrapped-pd.md), which `client-go` has inside. The tests of its other refusals, in `txntest` and
 `TestClientGoNeverReachesAThief`, now set `admit_unwrapped_pd` first. The scenario `refused-calls` gives it its start timestamps. Other tests open PD's client with `stockclient.Dial`.
 
+An [unknown client's prewrite](bugs/unknown-client-unguarded.md) needs the coordinator. Package `onekey` and two helpers in `safety` now send the source of package `txn`, and so take the same path as before.
+
 A node [cannot join under a live node's name](bugs/shared-node-name.md). Tests in which one certificate registers several nodes now wait 2 s after the first,
 and go on as before. No assertion has changed. These changes have had no second reading.

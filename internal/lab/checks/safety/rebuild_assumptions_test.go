@@ -151,8 +151,9 @@ func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			reply, err := s.client(r.addr).KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
-				Context: r.context, StartVersion: start, PrimaryLock: []byte("k"), LockTtl: 3000,
-				Mutations: []*kvrpcpb.Mutation{{Key: []byte("k"), Value: []byte("late")}},
+				Context: r.asOwnClient(), StartVersion: start, LockTtl: 3000,
+				PrimaryLock: []byte("k"),
+				Mutations:   []*kvrpcpb.Mutation{{Key: []byte("k"), Value: []byte("late")}},
 			})
 			cancel()
 			if err == nil && reply.RegionError == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -47,12 +48,20 @@ func (s *storage) assumedCall(key string, call func(context.Context, rawRoute) e
 	})
 }
 
+// asOwnClient is the context of a prewrite by package txn, for which a node needs no coordinator.
+func (r rawRoute) asOwnClient() *kvrpcpb.Context {
+	own := *r.context
+	own.RequestSource = txn.RequestSource
+	return &own
+}
+
 func (s *storage) assumedPrewrite(key, value, primary string, start uint64) {
 	s.t.Helper()
 	s.assumedCall(key, func(ctx context.Context, r rawRoute) error {
 		reply, err := s.client(r.addr).KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
-			Context: r.context, StartVersion: start, PrimaryLock: []byte(primary), LockTtl: 3000,
-			Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte(value)}},
+			Context: r.asOwnClient(), StartVersion: start, LockTtl: 3000,
+			PrimaryLock: []byte(primary),
+			Mutations:   []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte(value)}},
 		})
 		if err != nil || reply.RegionError != nil || len(reply.Errors) > 0 {
 			return fmt.Errorf("prewrite: %v %v", reply, err)
