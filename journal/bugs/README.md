@@ -342,6 +342,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [drain-accepted-without-room](drain-accepted-without-room.md): a drain that cannot fit is accepted, if two rules share the nodes.
 - [drain-never-ends-beside-cut-link](drain-never-ends-beside-cut-link.md): a drain retries the same cut link, though another replica could send the copy.
 - [drain-refused-beside-silent-zone](drain-refused-beside-silent-zone.md): under `--zones`, a silent zone makes drains in other zones fail.
+- [drain-stalls-at-end-of-cut-link](drain-stalls-at-end-of-cut-link.md): a drain can stall if a hard spread leaves only nodes that a cut link parts.
 - [drain-stalls-beside-large-zone](drain-stalls-beside-large-zone.md): a silent zone that has most of the nodes stops drains in the other zones.
 - [drain-stalls-beside-zone-in-maintenance](drain-stalls-beside-zone-in-maintenance.md): while a zone is off under maintenance, drains in other zones move nothing.
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // An operator gives orders amid faults. No step goes against one, and the counts stay true. Every
@@ -26,6 +28,14 @@ func TestRandomOrders(t *testing.T) {
 				t.Fatalf("%v; rerun with -seed=%d -seeds=1\n%s", misses, seed, text)
 			}
 		})
+	}
+}
+
+func TestADrainEndsThoughItsRangesAreLedFromOneEndOfACutLink(t *testing.T) {
+	knownbug.Expect(t, "drain-stalls-at-end-of-cut-link", "not drained")
+	const seed = 5099
+	if misses := play(t, seed, randomOrders(seed)).Report().Misses; len(misses) > 0 {
+		t.Fatal(misses)
 	}
 }
 
