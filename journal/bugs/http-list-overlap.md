@@ -21,8 +21,9 @@ fault: 3 of 660 answers of the first had both routes. They are sent whole, so th
 `internal/api/query`). After that, none of 2,787 had, during 120 merges. Another reader found no fault in that mend, by reading. A ranking
 that has dropped a part can come out short, or lack a range that had been cut from it before.
 
-**What is left.** By reading, `meridian range list` can still show both ranges, and the counts of `stats/region` can include both. They are
-views for operators, and not routes.
+`meridian range list` had the fault too, as a model found by reading, and has the same mend.
 
-**Tests.** `TestAListHasNoRoutesThatOverlap` in `internal/api/pdhttp`, and `TestARankingHasNoRangesThatOverlap` in `internal/api/query`.
+**What is left.** By reading, the counts of `stats/region` can include both ranges. They are statistics, and not routes.
+
+**Tests.** `TestAListHasNoRoutesThatOverlap` in `internal/api/pdhttp`, and `TestARankingHasNoRangesThatOverlap` and `TestAListHasNoRangesThatOverlap` in `internal/api/query`.
 Each fails without its fix.

@@ -133,12 +133,28 @@ func (s Search) each(
 
 // First returns the first ranges that match.
 func (s Search) First(ctx context.Context, leader *placement.Leader) ([]admin.Range, error) {
+	return first(s.Limit, func(visit func(*rangemap.Range) bool) error {
+		return s.each(ctx, leader, visit)
+	})
+}
+
+func first(limit int, sweep func(func(*rangemap.Range) bool) error) ([]admin.Range, error) {
 	found := []admin.Range{}
-	err := s.each(ctx, leader, func(r *rangemap.Range) bool {
+	err := sweep(func(r *rangemap.Range) bool {
+		if len(found) > 0 && bytes.Compare(r.Start, found[len(found)-1].End) < 0 {
+			found = withoutPartsOf(r, found)
+		}
 		found = append(found, admin.RangeOf(r))
-		return len(found) < s.Limit
+		return len(found) < limit
 	})
 	return found, err
+}
+
+// withoutPartsOf makes way for a range that was merged between two pages of a sweep.
+func withoutPartsOf(merged *rangemap.Range, found []admin.Range) []admin.Range {
+	return slices.DeleteFunc(found, func(earlier admin.Range) bool {
+		return bytes.Compare(earlier.End, merged.Start) > 0
+	})
 }
 
 // Top returns the Limit matching ranges with the highest scores, leaving out those that score zero.
@@ -166,10 +182,7 @@ func top(
 	var sweptTo []byte
 	err := sweep(func(r *rangemap.Range) bool {
 		if bytes.Compare(r.Start, sweptTo) < 0 {
-			// It was merged between two pages of the sweep, and takes the place of its parts.
-			found = slices.DeleteFunc(found, func(earlier admin.Range) bool {
-				return bytes.Compare(earlier.End, r.Start) > 0
-			})
+			found = withoutPartsOf(r, found)
 		}
 		sweptTo = append(sweptTo[:0], r.End...)
 		if score(r) > floor {
