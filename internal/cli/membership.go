@@ -257,10 +257,14 @@ func addMember(
 func removeMember(
 	ctx context.Context, f operatorFlags, name string,
 ) (group health.Status, err error) {
+	hasHandedOver := false
 	err = adminclient.ThroughLeaderChanges(ctx, func() (err error) {
-		group, err = tryToRemoveMember(ctx, f, name)
+		group, err = tryToRemoveMember(ctx, f, name, func() { hasHandedOver = true })
 		return err
 	})
+	if hasHandedOver && ExitCode(err) == cmdline.ExitRefused {
+		err = halfDone(err, name+" has handed its leadership over, but is not removed")
+	}
 	return group, err
 }
 
@@ -271,7 +275,7 @@ func removeMember(
 // client refreshes its list of members only every 30 s, and is cut off for good if every member on
 // that list goes away.
 func tryToRemoveMember(
-	ctx context.Context, f operatorFlags, name string,
+	ctx context.Context, f operatorFlags, name string, onHandover func(),
 ) (group health.Status, err error) {
 	err = waitFlag{}.watch(ctx, func() (string, error) {
 		group = health.Status{}
@@ -287,6 +291,9 @@ func tryToRemoveMember(
 	err = errors.Join(err, ctx.Err())
 	if err == nil && group.Leader == name {
 		err = f.api.Post(ctx, "/api/handover", admin.Handover{}, &group)
+		if err == nil {
+			onHandover()
+		}
 	}
 	if err != nil {
 		return group, err

@@ -161,3 +161,25 @@ func TestAReplacementNamesTheRestartThatItWaitsFor(t *testing.T) {
 		t.Error(wait)
 	}
 }
+
+// Only the next leader can judge the removal of this one, so the refusal follows the handover.
+func TestARefusedRemovalSaysWhetherItHasMovedTheLead(t *testing.T) {
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/remove") {
+			http.Error(w, `{"error":"only 1 of 2 voters would be up"}`, http.StatusConflict)
+			return
+		}
+		fmt.Fprint(w, `{"leader":"a","members":[{"name":"a"},{"name":"b"},{"name":"c"}]}`)
+	}))
+	defer leader.Close()
+	addrs := []string{leader.Listener.Addr().String()}
+	for name, leads := range map[string]bool{"a": true, "b": false} {
+		flags := operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+		_, err := removeMember(t.Context(), flags, name)
+		saysUnchanged := ExitCode(err) == cmdline.ExitRefused
+		saysMoved := strings.Contains(fmt.Sprint(err), "has handed its leadership over")
+		if saysUnchanged == leads || saysMoved != leads {
+			t.Errorf("the removal of %s exits with %d: %v", name, ExitCode(err), err)
+		}
+	}
+}

@@ -11,9 +11,10 @@ and exited with 4.
 
 **Fix.** A name or address that another member has is refused before anything is done. Any failure after the first
 step exits with 1, and says what has been done. A former member's name at a new address is still found out only
-after the removal. `member remove` of the leader can still hand over first and then be refused.
+after the removal. `member remove` of the leader hands over first, since only the next leader can judge
+the removal. If that refuses, the command exits with 1, and says that the lead has moved.
 
 **Second reader.** On real processes, an address in use is refused with the group unchanged. Both orders of
 the two steps were read, and nothing more was found.
 
-**Tests.** `TestARefusedReplacementHasChangedNothing` in `internal/cli`.
+**Tests.** `TestARefusedReplacementHasChangedNothing` and `TestARefusedRemovalSaysWhetherItHasMovedTheLead` in `internal/cli`.
