@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -97,8 +98,10 @@ func (r *runner) run(ctx context.Context, j job) {
 	r.outcomes = append(r.outcomes, o)
 	fmt.Fprintf(r.out, "%-5s %6.1f s %6.1f cpu-s  %s\n",
 		o.verdict, took.wall.Seconds(), took.cpu.Seconds(), j)
-	if o.verdict == skipped || o.verdict == stillShows {
-		fmt.Fprintf(r.out, "\t%s\n", reasonForSkip(j, output))
+	if !j.quotesOnly {
+		for _, skip := range skipsIn(output) {
+			fmt.Fprintf(r.out, "\t%s\n", skip)
+		}
 	}
 	if o.verdict == failed {
 		fmt.Fprintf(r.out, "%s\nIt said:\n%sIt ended with: %v. To repeat it:\n\t%s\n\n",
@@ -175,10 +178,29 @@ func judge(j job, output string, err error) verdict {
 	return failed
 }
 
-// reasonForSkip is the last line that a skipped test has logged.
-func reasonForSkip(j job, output string) string {
-	logged, _, _ := strings.Cut(output, "\n--- SKIP: "+j.name+" ")
-	return strings.TrimSpace(logged[strings.LastIndexByte(logged, '\n')+1:])
+var (
+	// headingLine names the test whose lines follow, and skipLine one that has skipped itself.
+	headingLine = regexp.MustCompile(`^=== (?:RUN|CONT|NAME) +(\S+)`)
+	skipLine    = regexp.MustCompile(`^ *--- SKIP: (\S+) `)
+	// loggedLine is the first line of a message.
+	loggedLine = regexp.MustCompile(`^ +\w+\.go:\d+: `)
+)
+
+// skipsIn names each test or subtest that has skipped itself, with the last message that it logged.
+// If that quotes the output of a child process, the child's last message is taken.
+func skipsIn(output string) (skips []string) {
+	var current string
+	lastLogged := map[string]string{}
+	for line := range strings.Lines(output) {
+		if heading := headingLine.FindStringSubmatch(line); heading != nil {
+			current = heading[1]
+		} else if skip := skipLine.FindStringSubmatch(line); skip != nil {
+			skips = append(skips, skip[1]+" skipped: "+lastLogged[skip[1]])
+		} else if loggedLine.MatchString(line) {
+			lastLogged[current] = strings.TrimSpace(line)
+		}
+	}
+	return slices.Compact(skips)
 }
 
 func (j job) command() string {

@@ -163,10 +163,19 @@ func TestOnlyATestThatSaysSoHasPassed(t *testing.T) {
 }
 
 func TestASkipIsGivenWithItsReason(t *testing.T) {
-	const output = "=== RUN   TestA\n    a_test.go:5: begun\n    a_test.go:7: no Git\n" +
-		"--- SKIP: TestA (1s)\nPASS\n"
-	if got := reasonForSkip(job{test: test{name: "TestA"}}, output); got != "a_test.go:7: no Git" {
-		t.Errorf("the reason is %q", got)
+	for want, output := range map[string]string{
+		"TestA skipped: a_test.go:7: no Git": "=== RUN   TestA\n    a_test.go:5: begun\n" +
+			"    a_test.go:7: no Git\n--- SKIP: TestA (1s)\nPASS\n",
+		"TestA/x skipped: a_test.go:7: no root": "=== RUN   TestA\n=== CONT  TestA/x\n" +
+			"    a_test.go:7: no root\n=== NAME  TestA/y\n    a_test.go:9: done\n" +
+			"--- PASS: TestA (1s)\n    --- SKIP: TestA/x (1s)\n    --- PASS: TestA/y (1s)\nPASS\n",
+		"TestA skipped: a_test.go:7: in a child": "=== RUN   TestA\n" +
+			"    a_test.go:5: === RUN   TestA\n            a_test.go:7: in a child\n" +
+			"        --- SKIP: TestA (1s)\n        PASS\n--- SKIP: TestA (1s)\nPASS\n",
+	} {
+		if got := skipsIn(output); len(got) != 1 || got[0] != want {
+			t.Errorf("the skips are %q, want %q", got, want)
+		}
 	}
 }
 
