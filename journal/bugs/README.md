@@ -549,6 +549,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [refused-change-takes-effect](refused-change-takes-effect.md): on an outdated log, commands exited 4, and took effect.
 - [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
 - [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.
+- [finalize-amid-handover](finalize-amid-handover.md): `upgrade finalize` gave up when the lead moved.
 - [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.
 - [safe-zone-holds-most-keepers](safe-zone-holds-most-keepers.md): `status` says that a zone can be lost, and its loss stops timestamps.
 - [served-without-a-route](served-without-a-route.md): just after `recover`, `status` says that all keys are served while their routes are refused.

@@ -165,12 +165,7 @@ func (r *rollout) run(binary string, args ...string) (string, error) {
 	if args[0] != "restore" {
 		args = append(args, "--addr", r.AddrFlag())
 	}
-	ctx := labtest.Context(r.t)
-	output, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
-	// On a busy machine the lead can move amid any command, which an operator then repeats.
-	for err != nil && bytes.Contains(output, []byte("lost its majority during the call")) {
-		output, err = exec.CommandContext(ctx, binary, args...).CombinedOutput()
-	}
+	output, err := exec.CommandContext(labtest.Context(r.t), binary, args...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%s: %w: %s", args[0], err, output)
 	}
