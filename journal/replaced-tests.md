@@ -1282,7 +1282,10 @@ Voters that refuse a candidate now campaign one after another, so that they do n
 They now have the other voter count as silent, and so watch the first, with the same times. The second voter waits one heartbeat longer than before, which no test bounds. That is weaker.
 
 `TestARollingUpgradeARollbackAndFinalizingUnderLoad` failed once, when the leader handed over to a nearer member 17 ms after `upgrade finalize` had arrived. The command rightly said that its outcome was unknown.
-The upgrade tests now repeat a command after that answer, and after no other. Neither change has had a second reading.
+The upgrade tests now repeat a command after that answer, and after no other.
+
+A model that wrote neither found both **weaker**. The repeat had no bound but the test's deadline, and covered every command. It is gone, since [the command now outlasts a handover](bugs/finalize-amid-handover.md).
+`TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins` now holds the second voter to its exact tick too. No other reader has checked these two mends.
 
 ## A range that shrank to one replica
 
@@ -1298,3 +1301,21 @@ An [unknown client's prewrite](bugs/unknown-client-unguarded.md) needs the coord
 
 A node [cannot join under a live node's name](bugs/shared-node-name.md). Tests in which one certificate registers several nodes now wait 2 s after the first,
 and go on as before. No assertion has changed. These changes have had no second reading.
+## A review of the loosened tests
+
+A model that wrote none of the changes went through the list of loosened tests. Its own mends have had no further reader.
+
+| what was loosened | outcome |
+|---|---|
+| Raft's new leader had 180 ms at both levels. | Level 1 has its 30 ms again. Level 2 [parts the lease from Raft on purpose](timestamp-lease.md). |
+| Only a relay's pause of 250 ms was bounded. | `TestNoLengthOfPauseHoldsARequestUpForLong` bounds those of 19, 20 and 80 ms. |
+| A range at risk had five twelfths of `repair_wait`, where a tenth is meant. | It has a sixth. |
+| A subtest could skip itself unseen. | The suite prints it with its reason. No skip depends on chance. |
+| One or two rebooted voters, and a lost zone, wait for a recovery. | That service was removed on purpose ([small groups](small-groups.md), [the zone](double-failures.md#taken-back)). The changed tests in `drill` and `safety` are as strict about answers. |
+| `TestAZoneThatIsOnlyCutOffAnswersNothingOnceTheOthersHaveRecovered` went unrecorded. | It needed the unattended recovery that was removed. `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` covers its timestamps, but not its writes. |
+| Some mutants remove two safeguards. | Still **weaker**. Each safeguard masks the other, so they show only that one is needed. |
+| The simulator lets time lead by 10 s more after any recovery, and not only after one by a roll (a42a644d). | Still **weaker**. Without a roll it should allow only the lead that time had already. The storms have not been run with that limit. |
+| Tests of witnesses run at format level 1. | They stay there. The 23 in `safety` were tried once at level 2, on starved cores, and none reported a wrong answer. Eleven passed, and nine were cut short after 170 s, which shows nothing. |
+
+The other three of those 23 failed, and were not traced. `TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` kept a true revocation that level 1 would drop.
+`TestAnOperatorCanRecoverPastAStoreThatLies` got a plan where it wants a refusal. `TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite` got no timestamp, in a scene that kills its only keeper.

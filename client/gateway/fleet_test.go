@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"container/heap"
 	"flag"
 	"fmt"
@@ -62,6 +63,8 @@ type frontend struct {
 	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many,
 	// and after the next morePauses.
 	pausesEvery, morePauses uint64
+	// pause, if it is set, is demanded in place of the longest interval.
+	pause time.Duration
 	// handshake is added to the time that a session takes to open.
 	handshake time.Duration
 	// delay is added to each round trip from a gateway, and loss applies each way.
@@ -283,7 +286,7 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 			answer := gateway.Answer{Serial: q.Serial, Last: f.issued, Held: held}
 			answer.Interval = fe.listing.Interval
 			if fe.pausesEvery > 0 && q.Serial%fe.pausesEvery <= fe.morePauses {
-				answer.Interval = fastlane.MaxInterval
+				answer.Interval = cmp.Or(fe.pause, fastlane.MaxInterval)
 			}
 			f.send(c, fe, func() {
 				if to.Session == session {

@@ -16,10 +16,7 @@ func TestRelaysThatDemandLongPausesHoldUpNoRequest(t *testing.T) {
 			f := newFleet(t, 5)
 			f.warmUp(peakPerS)
 			for _, liar := range f.relays()[:2] {
-				liar.lie = func(l *gateway.Listing) {
-					l.Cores = 255
-					l.Messages = 0
-				}
+				liar.lie = seemIdle
 				liar.pausesEvery = c.every
 				liar.morePauses = c.more
 			}
@@ -28,4 +25,28 @@ func TestRelaysThatDemandLongPausesHoldUpNoRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A pause of under 20 ms gets no substitute, so it may cost its own length, and no more.
+func TestNoLengthOfPauseHoldsARequestUpForLong(t *testing.T) {
+	t.Parallel()
+	for pause, limit := range map[time.Duration]time.Duration{
+		19 * ms: 29 * ms, 20 * ms: 10 * ms, 80 * ms: 10 * ms,
+	} {
+		f := newFleet(t, 5)
+		f.warmUp(peakPerS)
+		for _, liar := range f.relays()[:2] {
+			liar.lie = seemIdle
+			liar.pausesEvery = 1
+			liar.pause = pause
+		}
+		if worst := f.run(3 * time.Second).worst(); worst > limit {
+			t.Errorf("pauses of %v made a request wait for %v", pause, worst)
+		}
+	}
+}
+
+func seemIdle(l *gateway.Listing) {
+	l.Cores = 255
+	l.Messages = 0
 }

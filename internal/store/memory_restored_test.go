@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -331,29 +334,37 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newFirstLevelCluster(t, 3, 3)
 	cases := []struct {
-		name   string
-		waited tick
-		hasWon bool
-		want   raft.StateType
+		name             string
+		waited           tick
+		isSecond, hasWon bool
+		want             raft.StateType
 	}{
-		{"the candidate has not won", heartbeatTicks, false, raft.StatePreCandidate},
-		{"the candidate has had no time", heartbeatTicks - 1, false, raft.StateFollower},
-		{"the candidate has won", heartbeatTicks, true, raft.StateFollower},
+		{"the candidate has not won", heartbeatTicks, false, false, raft.StatePreCandidate},
+		{"the candidate has had no time", heartbeatTicks - 1, false, false, raft.StateFollower},
+		{"the candidate has won", heartbeatTicks, false, true, raft.StateFollower},
+		{"the first voter has not won", 2 * heartbeatTicks, true, false, raft.StatePreCandidate},
+		{"the first voter has had no time", 2*heartbeatTicks - 1, true, false, raft.StateFollower},
+		{"the second voter has a leader", 2 * heartbeatTicks, true, true, raft.StateFollower},
 	}
+	c := newFirstLevelCluster(t, 3, len(cases))
 	for i := range cases {
 		c.write(testKey(i), "", "a")
 	}
 	c.awaitQuiescence()
 	for i, each := range cases {
-		id := c.routeTo(testKey(i)).Region.Id
-		c.hostOf(2).inspect(func(n *node) {
+		region := c.routeTo(testKey(i)).Region
+		inTurn := slices.SortedFunc(slices.Values(region.Peers), func(a, b *metapb.Peer) int {
+			return cmp.Compare(a.Id, b.Id)
+		})
+		c.hostOf(inTurn[1].StoreId).inspect(func(n *node) {
 			clear(n.peers.silent)
-			n.peers.silent[1] = true // So no other voter has its turn first.
+			if !each.isSecond {
+				n.peers.silent[inTurn[0].StoreId] = true // So no other voter has its turn first.
+			}
 			n.stamps.IsCutOff.Store(false)
-			r := n.replicas[id]
-			candidate := r.PeerOn(3)
+			r := n.replicas[region.Id]
+			candidate := r.PeerOn(inTurn[2].StoreId)
 			term := r.Term + 1
 			receive := func(what raftpb.MessageType, context string) {
 				n.stepRaft(r, candidate, &raftpb.Message{

@@ -112,11 +112,15 @@ func TestAFrozenLeaderIsReplacedInAFewRoundTripsEvenInAnIdleGroup(t *testing.T) 
 			playAtEachLevel(t, size, func(s scene) {
 				before := s.checker.newest
 				tenures := len(s.checker.granters)
+				hasLease := s.Leader().Status().FormatLevel > 1 // It moves before Raft elects.
 				s.Quiet = true
 				s.Run(idleFor)
 				s.Quiet = false
 				s.Leader().Freeze(time.Second, false)
 				s.mustServe(30 * time.Millisecond)
+				if !hasLease {
+					s.mustLead(0)
+				}
 				s.mustLead(150 * time.Millisecond)
 				s.Run(100 * time.Millisecond)
 				if moves := len(s.checker.granters) - tenures; moves != 1 {

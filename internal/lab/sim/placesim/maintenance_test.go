@@ -63,8 +63,8 @@ func TestASlowSurvivorShortensTheWaitToATenth(t *testing.T) {
 	if lost() > 0 {
 		t.Errorf("the node lost %d replicas within a twelfth of repair_wait", lost())
 	}
-	w.then(t, "run %v", wait/3)
+	w.then(t, "run %v", wait/12)
 	if lost() == 0 {
-		t.Error("no range at risk was repaired within half of repair_wait")
+		t.Error("no range at risk was repaired within a sixth of repair_wait")
 	}
 }
