@@ -179,6 +179,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [getting-through-ci](getting-through-ci.md) | Each failure that kept this version out of CI, with its cause and its rate before and after. |
 | [regression-tests](regression-tests.md) | Which test guards each case of issues 11 and 12, and whether it reaches that case. |
 | [judging-greed](judging-greed.md) | How greedy and hoarding peers are judged on a starved machine, and why handshakes take turns. |
+| [outcomes](outcomes.md) | What became of each known limit, unsafe default and loosened test. |
 | [leads](leads.md) | Which suspected holes in 0.1.0 could be reproduced, and what became of each. |
 | [replaced-tests](replaced-tests.md) | Every fault test that was changed, with a second opinion on each. |
 

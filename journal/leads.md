@@ -1,7 +1,7 @@
 # Suspected holes, and what became of each
 
 The review of 0.1.0 left suspicions of lost data or wrong answers that had no test. We tried to reproduce
-them, worst first. What became of each is below.
+them, worst first. What became of each is below. [The outcomes](outcomes.md#leads) have later news of many.
 
 **The advice after a mistaken `init`,** and **a boot directory on a disk,** were fixed earlier:
 [foreign-cluster-advice](bugs/foreign-cluster-advice.md) and [boot-dir-on-disk](bugs/boot-dir-on-disk.md).

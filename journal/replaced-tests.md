@@ -1319,3 +1319,12 @@ A model that wrote none of the changes went through the list of loosened tests. 
 
 The other three of those 23 failed, and were not traced. `TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` kept a true revocation that level 1 would drop.
 `TestAnOperatorCanRecoverPastAStoreThatLies` got a plan where it wants a refusal. `TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite` got no timestamp, in a scene that kills its only keeper.
+
+## Two tests that followed fixes of commands
+
+A model that wrote neither change read both.
+
+| test | change and why | as strict? |
+|---|---|---|
+| `TestADropKeepsTheRawKeysWhoseCopiesAreGone` | It expected [the revival of deleted keys](bugs/convert-after-drop-revives-keys.md). It now demands a refusal, and then starts over. | Stricter. |
+| `TestAnUnfinishedRebuildListsItsKeys` | A call for the status used up its mock's first answer. | Yes. |
