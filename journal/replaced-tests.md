@@ -1328,3 +1328,24 @@ A model that wrote neither change read both.
 |---|---|---|
 | `TestADropKeepsTheRawKeysWhoseCopiesAreGone` | It expected [the revival of deleted keys](bugs/convert-after-drop-revives-keys.md). It now demands a refusal, and then starts over. | Stricter. |
 | `TestAnUnfinishedRebuildListsItsKeys` | A call for the status used up its mock's first answer. | Yes. |
+
+## Changes that came with the fixes of placement
+
+A model that wrote none of these changes read them. It ran nothing, except where a run is named.
+
+| test | change and why | as strict? |
+|---|---|---|
+| mutant "rate of an adopted copy" | The function became `topUpRates`. | Yes. It removes more, but test and harm are the same. |
+| mutants "wait for a zone", "unheard is not silent", "heat in an outage" | They follow moved or renamed code. | Yes. |
+| mutant "the zone keeps its place" | Moved from target.go (choice of a target) to leaver.go (choice of a leaver), and given two siblings. | **No: it is another safeguard.** The old one is now `v.staying = v.others` in `vacancy`, and has no mutant. With that line removed, placesim's `-run 'SilentZone\|Maintenance\|Flapping\|RaisedRule\|AfterAZone'` still passed (1 run). |
+| mutant "breaches behind another task" | It left no breaches; now it leaves those of the current need. | Stricter: a smaller fault must be caught. |
+| testdata/drain | New wording of the same refusal. | Yes. But the check itself got weaker: see drain-accepted-amid-move and drain-of-displaced-replica-never-ends. |
+| testdata/sick | "or crashing" is added. | Yes. |
+| testdata/no-majority | It also expects the surplus, and 1 misplaced. `expect still` stays. | Yes. |
+| `TestMaintenanceIsRefusedIfNobodyCouldTakeOverTheRoll` | A new refusal; all keepers are marked as reached before the old checks. | Stricter. |
+| store/cutlink_test.go, coordinator_test.go, traffic/meter_test.go | Helpers extracted, two fields passed on, a `const` split. | Yes. |
+| 8 scenes deleted (6f6c29c9, 57d5f5a4, c8e9a2c2) | Fixed, so deleted as scenes/doc.go says. Each entry names a replacement that exists; I did not read their bodies. | They were expected failures. The replacements are simulator or unit tests, so none of them uses real processes. |
+| stock_deadline, revoked_stock, spare_relays, stock_start, stock-start-beside-cut-relay, `ExampleDial` (88b32db1) | They dial with `stockclient.Dial`, or a marked bare client. | Yes: same assertions. spare_relays and stock_start now use the wrapped client, not the bare one. |
+| planted_route, txntest/admission (88b32db1) | They set `admit_unwrapped_pd`, so that client-go gets as far as before. | Yes. |
+
+`TestALargeStateTravelsOnceAndInPieces` also takes out the record that now holds deletions after a restore, before it compares states. That change had no second reader.

@@ -25,6 +25,8 @@ const (
 	// longer renews its primary lock after each renewalInterval.
 	lockLife        = 3 * time.Second
 	renewalInterval = time.Second
+	// firstAskFor is how long a prewrite asks about a lock before it looks again. It then doubles.
+	firstAskFor = time.Second
 	// rollbackWait is how long a failed Commit waits for its locks to go, so that the caller's next
 	// try does not meet them.
 	rollbackWait = 500 * time.Millisecond
@@ -172,6 +174,7 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 		mutations[i] = c.txn.writes[string(key)]
 	}
 	var pauses backoff
+	askFor := firstAskFor
 	for {
 		header := to.header()
 		header.TaskId = c.seniority
@@ -201,7 +204,16 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 				locks = append(locks, lock)
 			}
 		}
-		met, err := c.db.resolve(ctx, to, locks, lockQuestion{})
+		// A lock's primary key may be out of this gateway's reach, while the lock soon goes.
+		c.stalledBatches.note(string(keys[0]), true)
+		asking, stopAsking := context.WithTimeout(ctx, askFor)
+		met, err := c.db.resolve(asking, to, locks, lockQuestion{})
+		isOverdue := err != nil && asking.Err() != nil && ctx.Err() == nil
+		stopAsking()
+		if isOverdue {
+			askFor *= 2
+			continue
+		}
 		if err != nil {
 			return err
 		}

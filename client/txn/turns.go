@@ -42,6 +42,8 @@ type contender struct {
 	places map[string][]turn.Key
 	// hasTurn says that it was first in all its queues after its last loss.
 	hasTurn bool
+	// deadline is that of its first loss. A caller's own loop may give each try another.
+	deadline time.Time
 	// lastPart is the length of the last of partsOfDeadline, up to maxTurn.
 	lastPart time.Duration
 	// isLate says that its deadline left no time for a turn after its last loss.
@@ -76,6 +78,7 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 	deadline, hasDeadline := ctx.Deadline()
 	if c.losses == 0 {
 		c.seniority = uint64(t.StartTS())
+		c.deadline = deadline
 		c.lastPart = min(deadline.Sub(t.began)/partsOfDeadline, maxTurn)
 	}
 	c.losses++
@@ -103,7 +106,7 @@ func (c *contender) lose(ctx context.Context, t *Txn) {
 	// The head of a long queue has the least time left. If it took a turn that it could not finish,
 	// so would the next. A try that has lost is a poor measure, as one that commits takes longer.
 	wait := turnPatience
-	if hasDeadline {
+	if hasDeadline && (c.isUpdate || deadline.Equal(c.deadline)) {
 		wait = min(wait, time.Until(deadline)-max(tried, c.lastPart))
 	}
 	c.awaitTurn(ctx, t, wait)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
@@ -17,20 +18,24 @@ import (
 // untilExpiry outlasts the certificates of package trusttest.
 const untilExpiry = 366 * 24 * time.Hour
 
+func (k *keepers) shareOneName(t *testing.T) {
+	for addr := range k.Nodes {
+		k.Holders[addr] = "all"
+		k.records["placement/node/"+addr] = fmt.Appendf(nil,
+			`{"id":%s,"addr":%[1]q,"holder":"all"}`, addr)
+	}
+	k.roll.Digest = roll.DigestOf(k.records)
+	for addr := range k.Nodes {
+		k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
+	}
+}
+
 func TestARollOutlastsItsSignersCertificate(t *testing.T) {
 	for _, haveOneName := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			k := newKeepers(t)
 			if haveOneName {
-				for addr := range k.Nodes {
-					k.Holders[addr] = "all"
-					k.records["placement/node/"+addr] = fmt.Appendf(nil,
-						`{"id":%s,"addr":%[1]q,"holder":"all"}`, addr)
-				}
-				k.roll.Digest = roll.DigestOf(k.records)
-				for addr := range k.Nodes {
-					k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
-				}
+				k.shareOneName(t)
 			}
 			time.Sleep(untilExpiry)
 			p, err := k.Restoration(backup, members, now)
@@ -97,4 +102,31 @@ func TestALeaderIsToReadTheRollOfAnIgnoredKeeper(t *testing.T) {
 	if err != nil || !slices.Equal(unread, []uint64{3}) {
 		t.Errorf("the unread keepers are %v (%v)", unread, err)
 	}
+}
+
+func TestAKeeperWithAnOlderExpiredRollHasAnswered(t *testing.T) {
+	knownbug.Expect(t, "lagging-keeper-blocks-expired-recovery", "the restore is refused")
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		older := k.roll
+		older.Version.Serial--
+		k.give(t, "3", k.authority.Identity(trust.Member, "a"), older)
+		time.Sleep(untilExpiry)
+		if _, err := k.Restoration(backup, members, now); err != nil {
+			t.Errorf("the restore is refused: %v", err)
+		}
+	})
+}
+
+func TestAnExpiredRollOfOneNameCountsBesideARemovedNode(t *testing.T) {
+	knownbug.Expect(t, "expired-roll-beside-removed-node", "the roll is not believed")
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		k.shareOneName(t)
+		k.Nodes["removed"] = nil
+		time.Sleep(untilExpiry)
+		if len(k.keptRolls(backup.Cluster)) == 0 {
+			t.Error("the roll is not believed")
+		}
+	})
 }

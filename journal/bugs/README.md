@@ -77,8 +77,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## `recover` and `restore`
 
+- [expired-roll-beside-removed-node](expired-roll-beside-removed-node.md): with one name for all nodes and an expired signer, an absent node makes a restore forget a revocation.
 - [expired-signer-forgets-revocation](expired-signer-forgets-revocation.md): a restore after the members' certificates had expired forgot a saved revocation.
 - [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
+- [lagging-keeper-blocks-expired-recovery](lagging-keeper-blocks-expired-recovery.md): a keeper that lags by seconds blocks a recovery, if the roll's signer has expired.
 - [operators-told-what-is-not-so](operators-told-what-is-not-so.md): commands and the manual misled an operator during recoveries and changes of members.
 - [rebuild-overlooks-forgotten-notaries](rebuild-overlooks-forgotten-notaries.md): after a restore had undone finalizing, a rebuild skipped its check of notaries.
 - [restore-locks-directory-late](restore-locks-directory-late.md): `restore` found its directory in use only after the keepers had promised.
@@ -266,6 +268,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Transactions, scans and garbage collection
 
+- [cut-gateway-waits-holding-locks](cut-gateway-waits-holding-locks.md): a gateway kept its locks while it could not ask about another's.
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.
@@ -291,6 +294,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [long-collection-drops-outcomes](long-collection-drops-outcomes.md): a collection kept no outcomes after its first step.
 - [long-key-read-hangs](long-key-read-hangs.md): a read of a very long key hung instead of being refused.
 - [one-cut-link](one-cut-link.md): a cut link between two storage nodes stops payments, and under TLS reads too.
+- [own-deadline-denies-every-turn](own-deadline-denies-every-turn.md): a loop that gave each try its own deadline never got a turn.
 - [questions-behind-stall](questions-behind-stall.md): a range that loses its majority holds up questions about others for seconds.
 - [reader-kills-slow-commit](reader-kills-slow-commit.md): over a slow link, a reader rolled back every try of a large commit.
 - [readers-starve-far-commit](readers-starve-far-commit.md): readers kept a distant gateway's commit from ever landing.

@@ -73,3 +73,34 @@ func TestAGatewayThatIsCutFromOneRangeFreesItsOtherKeys(t *testing.T) {
 		t.Error("the next payment locked the account before the receipt's range had answered")
 	}
 }
+
+// The gateway cannot reach the primary key of a lock that it has met, and that lock then goes.
+func TestACommitLooksAgainAtALockThatItCannotAskAbout(t *testing.T) {
+	t.Parallel()
+	cluster := standin.Start(t)
+	key := []byte("account")
+	locked := make(chan struct{})
+	asked := make(chan struct{})
+	noteLocked := sync.OnceFunc(func() { close(locked) })
+	noteAsked := sync.OnceFunc(func() { close(asked) })
+	db := must(txn.Open(t.Context(), cluster.Addrs, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		switch request.(type) {
+		case *kvrpcpb.CommitRequest:
+			noteLocked()
+			<-asked
+		case *kvrpcpb.CheckTxnStatusRequest:
+			noteAsked()
+			return status.Error(codes.Unavailable, "the link is cut")
+		}
+		return invoke(ctx, method, request, reply, conn, options...)
+	})))
+	defer db.Close()
+	first := make(chan error, 1)
+	go func() { first <- db.Put(t.Context(), key, nil) }()
+	<-locked
+	labtest.Must(t, db.Put(t.Context(), key, nil))
+	labtest.Must(t, <-first)
+}

@@ -241,3 +241,36 @@ func TestEachPartOfATurnIsMissedWhenRemoved(t *testing.T) {
 		})
 	}
 }
+
+// Each try has a deadline of its own, which says nothing about the time for the next.
+func TestALoopWithADeadlineForEachTryGetsItsTurn(t *testing.T) {
+	t.Parallel()
+	cluster := standin.Start(t)
+	key := []byte("account")
+	rival := openDB(t, cluster)
+	var seniority atomic.Uint64
+	slow := must(txn.Open(t.Context(), cluster.Addrs, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if prewrite, isPrewrite := request.(*kvrpcpb.PrewriteRequest); isPrewrite {
+			seniority.Store(prewrite.Context.TaskId)
+		}
+		return invoke(context.WithoutCancel(ctx), method, request, reply, conn, options...)
+	})))
+	defer slow.Close()
+	var starts []uint64
+	for try := range 3 {
+		tx := must(slow.Begin(t.Context()))
+		starts = append(starts, uint64(tx.StartTS()))
+		tx.Put(key, nil)
+		if try < 2 {
+			time.Sleep(time.Second)
+			labtest.Must(t, rival.Put(t.Context(), key, nil))
+		}
+		_ = tx.Commit(almostOver{t.Context()}) // The first two lose.
+	}
+	if seniority.Load() != starts[0] {
+		t.Errorf("the last of the tries %v had the seniority %d", starts, seniority.Load())
+	}
+}

@@ -81,7 +81,9 @@ func TestALargeStateTravelsOnceAndInPieces(t *testing.T) {
 		},
 		"a restore": func(s scene, a, b, c *Member) {
 			restored := s.successor(a)
-			delete(restored.Records, "placement/route-purge") // The plan has added this.
+			// The plan has added these.
+			delete(restored.Records, "placement/route-purge")
+			delete(restored.Records, "placement/deletions-held")
 			b.PutBackDisk(leadership.Founding(restored))
 			a.PutBackDisk(leadership.Log{})
 			c.PutBackDisk(leadership.Log{})
