@@ -343,8 +343,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [crash-loop-goes-unnoticed](crash-loop-goes-unnoticed.md): a storage node that crashes every few seconds is given leaders again each time.
 - [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
 - [dead-replica-unreported](dead-replica-unreported.md): a dead replica on a node that stalls is never reported.
+- [drain-accepted-amid-move](drain-accepted-amid-move.md): a drain that leaves too few racks is accepted while the node's ranges are moving.
 - [drain-accepted-without-room](drain-accepted-without-room.md): a drain that cannot fit is accepted, if two rules share the nodes.
 - [drain-never-ends-beside-cut-link](drain-never-ends-beside-cut-link.md): a drain retries the same cut link, though another replica could send the copy.
+- [drain-of-displaced-replica-never-ends](drain-of-displaced-replica-never-ends.md): the drain of a replica that was repaired into another zone is accepted, and cannot end.
 - [drain-refused-beside-silent-zone](drain-refused-beside-silent-zone.md): under `--zones`, a silent zone makes drains in other zones fail.
 - [drain-stalls-at-end-of-cut-link](drain-stalls-at-end-of-cut-link.md): a drain can stall if a hard spread leaves only nodes that a cut link parts.
 - [drain-stalls-beside-large-zone](drain-stalls-beside-large-zone.md): a silent zone that has most of the nodes stops drains in the other zones.
@@ -378,6 +380,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [queued-voter](queued-voter.md): a voter that waits for its copy is reported as down.
 - [catch-ups-escape-bytes-in-flight](catch-ups-escape-bytes-in-flight.md): copies to lagging voters ignore the budgets of bytes in flight.
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
+- [repair-abandoned-under-raised-rule](repair-abandoned-under-raised-rule.md): a range that is short of a raised rule gives up a repair into the dead node's rack.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
 - [repair-wait-overflows](repair-wait-overflows.md): a `repair_wait` of decades acted as a short one.
 - [raised-rule-breaks-spread-in-maintenance](raised-rule-breaks-spread-in-maintenance.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.

@@ -26,8 +26,11 @@ type demandKind struct {
 	rule *rule
 	// zone is where the new replicas must go, or nil if any zone will do.
 	zone *zoneState
-	// replicas is how many each range needs.
-	replicas int
+	// fullZones may not take the new replicas, because they have their counts already.
+	fullZones [maxReplicas]*zoneState
+	// replicas is how many each range needs. siblings is how many more of its replicas another
+	// demand sends to the same targets.
+	replicas, siblings int
 	// taken has the places of the replicas that stay, in order.
 	taken [maxReplicas]place
 	// isOnLeaving says that the ranges have a replica on the nodes that are to be drained.
@@ -94,13 +97,21 @@ func (p *Planner) addDemands(
 	var buffer [rangemap.MaxReplicas]*node
 	staying := make([]*node, 0, rangemap.MaxReplicas)
 	going := make([]*node, 0, rangemap.MaxReplicas)
-	for _, n := range p.presentAndComingHolders(r, buffer[:0]) {
+	holders := p.presentAndComingHolders(r, buffer[:0])
+	for _, n := range holders {
 		kind.isOnLeaving = kind.isOnLeaving || isLeaving[n.ID]
 		if isLeaving[n.ID] || n.losesReplicasUnder(rule) || !rule.allows(n) {
 			going = append(going, n)
 		} else {
 			staying = append(staying, n)
 		}
+	}
+	if len(holders) > rule.Replicas {
+		dropped := p.droppedByMove(r, going)
+		isDropped := func(n *node) bool { return n.ID == dropped }
+		holders = slices.DeleteFunc(holders, isDropped)
+		staying = slices.DeleteFunc(staying, isDropped)
+		going = slices.DeleteFunc(going, isDropped)
 	}
 	lacking := rule.Replicas - len(staying)
 	if lacking <= 0 {
@@ -125,10 +136,54 @@ func (p *Planner) addDemands(
 			lacking -= inZone.replicas
 		}
 	}
+	// A replica beyond the count for its zone is drained within it, or to a zone below its count.
+	drained := slices.DeleteFunc(going, (*node).gone)
+	for i, n := range drained {
+		if len(rule.Zones) == 0 || n.countInZone(drained[:i]) > 0 {
+			continue
+		}
+		excess := kind
+		excess.siblings = max(rule.Zones[n.zone.name]-n.countInZone(staying), 0)
+		excess.replicas = min(n.countInZone(drained)-excess.siblings, lacking)
+		if excess.replicas > 0 {
+			excess.fullZones = rule.fullZonesBut(n.zone, holders)
+			excess.isOnLeaving = slices.ContainsFunc(drained, func(other *node) bool {
+				return other.zone == n.zone && isLeaving[other.ID]
+			})
+			t.add(excess, r.Bytes)
+			lacking -= excess.replicas
+		}
+	}
 	if lacking > 0 {
 		kind.replicas = lacking
 		t.add(kind, r.Bytes)
 	}
+}
+
+// fullZonesBut lists, in order, the zones other than own whose counts some replicas fill.
+func (r *rule) fullZonesBut(own *zoneState, holders []*node) (zones [maxReplicas]*zoneState) {
+	full := zones[:0]
+	for _, n := range holders {
+		isFull := r.Zones[n.zone.name] > 0 && r.zoneIsFull(n, holders)
+		if isFull && n.zone != own && !slices.Contains(full, n.zone) {
+			full = append(full, n.zone)
+		}
+	}
+	slices.SortFunc(full, func(a, b *zoneState) int { return cmp.Compare(a.name, b.name) })
+	return zones
+}
+
+// droppedByMove returns the node that a range with a replica too many loses by its move, or 0. A
+// copy to one of the going nodes replaces nothing.
+func (p *Planner) droppedByMove(r *rangemap.Range, going []*node) rangemap.NodeID {
+	t := p.tasks.of(r.ID)
+	switch {
+	case t == nil || t.move == nil || (t.move.Kind != AddLearner && t.move.Kind != Remove):
+		return 0
+	case t.move.abandoned || slices.Contains(going, p.node(t.move.To)):
+		return t.move.To
+	}
+	return p.leaverOf(r, t.move)
 }
 
 // presentAndComingHolders appends a range's nodes, with the target of a copy that has begun. That
@@ -147,7 +202,8 @@ func (p *Planner) presentAndComingHolders(r *rangemap.Range, nodes []*node) []*n
 // targetsOf lists the nodes that could meet a demand if they had room.
 func (p *Planner) targetsOf(d *demand, leaving []rangemap.NodeID) []*node {
 	return slices.DeleteFunc(p.eligibleNodes(d.rule, leaving), func(n *node) bool {
-		return (d.zone != nil && n.zone != d.zone) || slices.Contains(d.taken[:], d.rule.placeOf(n))
+		return (d.zone != nil && n.zone != d.zone) || slices.Contains(d.fullZones[:], n.zone) ||
+			slices.Contains(d.taken[:], d.rule.placeOf(n))
 	})
 }
 
@@ -162,10 +218,12 @@ func (d *demand) checkFits(targets []*node, free func(*node) int64) error {
 	if d.zone != nil {
 		wanted = d.rule.Zones[d.zone.name]
 		where = d.zone.inWords()
+	} else if d.fullZones[0] != nil {
+		where = " under its counts for zones"
 	}
 	all := d.rule.roomByPlace(targets, free)
-	if len(all) < d.replicas {
-		return d.rule.tooFewPlaces(wanted, wanted-d.replicas+len(all), where)
+	if lacking := d.replicas + d.siblings - len(all); lacking > 0 {
+		return d.rule.tooFewPlaces(wanted, wanted-lacking, where)
 	}
 	needed := d.bytes * int64(d.replicas)
 	if room := all.usableFor(d.bytes); room < needed {
@@ -175,7 +233,7 @@ func (d *demand) checkFits(targets []*node, free func(*node) int64) error {
 	}
 	isTooFull := func(n *node) bool { return free(n) < max(d.largestBytes, 1) }
 	roomy := slices.DeleteFunc(slices.Clone(targets), isTooFull)
-	if len(d.rule.roomByPlace(roomy, free)) < d.replicas {
+	if len(d.rule.roomByPlace(roomy, free)) < d.replicas+d.siblings {
 		return refused("rule %q has a range of %.3g GB to move%s, and too few of the nodes that "+
 			"may take it have room: add nodes first",
 			d.rule.Name, float64(d.largestBytes)/gigabyte, where)

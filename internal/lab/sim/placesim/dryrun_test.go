@@ -90,3 +90,58 @@ func TestTheDryRunRefusesARemovedNode(t *testing.T) {
 	w.putRecord(w.nodes[3])
 	w.expectDrainRefused(t, 4, "was removed")
 }
+
+// Zone 3 has only node 3. Its replica is repaired into zone 1, which has nodes 1 and 4.
+const displacedToZone1 = `cluster --nodes 5 --racks 5 --zones 3 --ranges 1 --load 0 --uneven 0
+	set --repair-wait 20s --rack-wait 20s --zone-wait 20s
+	run 10s
+	rule --zones z1=1,z2=1,z3=1
+	run 2m
+	kill --node 5
+	run 3m
+	kill --node 3
+	run 3m
+	revive --node 5
+	run 3m`
+
+func TestADisplacedReplicaIsNotDrainedIntoAFullZone(t *testing.T) {
+	w := play(t, 1, displacedToZone1)
+	if kept, _ := w.inZone(1); kept != 2 {
+		t.Fatalf("zone 1 has %d replicas", kept)
+	}
+	w.expectDrainRefused(t, 4, "would have only 2")
+	w.then(t, "set --paused\nrevive --node 3\nrun 1m\ndrain --node 4\nset\nrun 5m")
+	if n := w.nodes[3]; n.State == rangemap.Serving || n.replicas > 0 {
+		t.Errorf("with zone 3 back, node 4 is %v with %d replicas", n.State, n.replicas)
+	}
+}
+
+func TestADisplacedReplicaNeedsASpareOfItsOwn(t *testing.T) {
+	w := play(t, 1, displacedToZone1)
+	w.then(t, "set --paused\nadd --nodes 1\nrun 1m")
+	if spare := w.nodes[5]; spare.zone != w.nodes[0].zone {
+		t.Fatalf("the spare is in the zone %s", spare.zoneName())
+	}
+	if _, err := w.coordinator.planner.CheckDrain(4); err != nil {
+		t.Error(err)
+	}
+	if _, err := w.coordinator.planner.CheckDrain(1, 4); !errors.Is(err, planner.ErrRefused) {
+		t.Errorf("the drain of two replicas to one spare gives %v", err)
+	}
+}
+
+func TestAMoveUnderWayDoesNotHelpADrain(t *testing.T) {
+	for _, rule := range []string{"--zones z1=1,z2=1,z3=1", "--spread zone"} {
+		w := play(t, 1, "cluster --nodes 5 --racks 5 --zones 3 --ranges 1 --load 0 --uneven 0")
+		w.then(t, "run 10s\nrule %s\nrun 2m\nset --target 2,1000", rule)
+		from := w.nodes[0]
+		if from.replicas == 0 {
+			from = w.nodes[3]
+		}
+		w.then(t, "request add-learner --range 1 --from %d", from.ID)
+		w.awaitTick(t, "the end of the move", func() bool {
+			w.expectDrainRefused(t, 3, "would have only")
+			return t.Failed() || from.replicas == 0
+		})
+	}
+}
