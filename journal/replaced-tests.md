@@ -1349,3 +1349,5 @@ A model that wrote none of these changes read them. It ran nothing, except where
 | planted_route, txntest/admission (88b32db1) | They set `admit_unwrapped_pd`, so that client-go gets as far as before. | Yes. |
 
 `TestALargeStateTravelsOnceAndInPieces` also takes out the record that now holds deletions after a restore, before it compares states. That change had no second reader.
+
+The mutant "maintenance keeps its place" now expects "against maintenance", since that new judgement ends its test first. That had no second reader either.

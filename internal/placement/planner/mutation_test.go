@@ -116,7 +116,7 @@ func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 		{"the zone keeps its place", "leaver.go", "|| keepsPlace {", "|| (keepsPlace && false) {",
 			"TestBesideASilentZoneNodesAreDrained", "lost its share"},
 		{"maintenance keeps its place", "leaver.go", "keepsPlace := p.isExcused(r, voter) ||",
-			"keepsPlace := false ||", "TestADrainGoesOnBesideMaintenance", "--node 3 lost"},
+			"keepsPlace := false ||", "TestADrainGoesOnBesideMaintenance", "against maintenance"},
 		{"a zone that has just gone", "leaver.go", "n.overdue && p.wentWithZone(n)",
 			"n.overdue && false", "TestADrainJustAfterAZoneIsLost", "the zone lost"},
 		{"heat in an outage", "zone.go", "t == nil || !t.need.hold.Cause.keepsPlace()", "true",
