@@ -123,6 +123,8 @@ type pacedRound struct {
 	commands []*Command
 }
 
+func (r *pacedRound) BeginSlice() { r.sliceBegan = r.leader.now() }
+
 func (r *pacedRound) IsSliceOver() bool { return r.leader.now()-r.sliceBegan >= planSlice }
 
 func (r *pacedRound) SlicesUsed() int { return r.pauses }
@@ -137,9 +139,8 @@ func (r *pacedRound) Pause(steps []planner.Step) {
 		time.Sleep(planSlice)
 	}
 	r.leader.ranges.mu.Lock()
-	r.sliceBegan = r.leader.now()
 	r.pauses++
-	r.rested += r.sliceBegan - pausedAt
+	r.rested += r.leader.now() - pausedAt
 }
 
 func (r *pacedRound) add(steps []planner.Step) {

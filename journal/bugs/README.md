@@ -388,6 +388,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [split-reports-another-split](split-reports-another-split.md): `range split --key` reports success after somebody else's split.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
+- [survey-uses-the-slice-up](survey-uses-the-slice-up.md): while thousands of nodes joined, each waited for a survey of all the others.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
 - [zone-with-empty-node-is-repaired](zone-with-empty-node-is-repaired.md): a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas.
 

@@ -18,6 +18,8 @@ const (
 
 // A Pacer divides a round into slices.
 type Pacer interface {
+	// BeginSlice starts the time of the slice that follows a pause.
+	BeginSlice()
 	// IsSliceOver is asked after each few microseconds of work.
 	IsSliceOver() bool
 	// Pause takes the slice's steps. It may release the lock, and must have it again to return.
@@ -35,6 +37,9 @@ func (p *Planner) mayPause() bool {
 	if p.hasNewNodes() {
 		p.survey()
 	}
+	// A survey of thousands of nodes would use the slice up. While nodes keep joining, the round
+	// would then take one step for each survey, and each of them would wait for one.
+	p.pacer.BeginSlice()
 	return true
 }
 

@@ -99,6 +99,7 @@ func (z *zones) endWaits() {
 // meddler pauses at every chance.
 type meddler func()
 
+func (meddler) BeginSlice()       {}
 func (meddler) IsSliceOver() bool { return true }
 func (meddler) SlicesUsed() int   { return 0 }
 func (m meddler) Pause([]Step)    { m() }
@@ -164,6 +165,8 @@ func (s *sliceTimer) Pause([]Step) {
 	s.began = time.Now()
 }
 
+func (*sliceTimer) BeginSlice() {} // No node joins in its pauses.
+
 func (s *sliceTimer) time(round func()) {
 	began := time.Now()
 	s.began = began
@@ -218,6 +221,7 @@ func TestANodeCountsAsSlowOnlyWhileFewAre(t *testing.T) {
 // sliceCounter pauses at every chance, and counts each pause as a slice.
 type sliceCounter int
 
+func (*sliceCounter) BeginSlice()       {}
 func (*sliceCounter) IsSliceOver() bool { return true }
 func (c *sliceCounter) SlicesUsed() int { return int(*c) }
 func (c *sliceCounter) Pause([]Step)    { *c++ }
@@ -262,5 +266,28 @@ func TestWalksThatAreCutShortGiveEveryNodeItsTurn(t *testing.T) {
 		if turns[n] != slicesForWalk {
 			t.Errorf("node %d had %d turns", n.ID, turns[n])
 		}
+	}
+}
+
+// joiner lets a node join in each pause. Only its first slice, and a survey, take any time.
+type joiner struct {
+	*zones
+	pauses, nodesAtBeginning int
+}
+
+func (j *joiner) BeginSlice()       { j.nodesAtBeginning = len(j.Planner.nodes.all) }
+func (j *joiner) IsSliceOver() bool { return j.nodesAtBeginning != len(j.Planner.nodes.all) }
+func (j *joiner) SlicesUsed() int   { return j.pauses }
+
+func (j *joiner) Pause([]Step) {
+	j.pauses++
+	j.addNode()
+}
+
+func TestTheSurveyOfJoiningNodesDoesNotUseASliceUp(t *testing.T) {
+	pacer := &joiner{zones: newZones(t, 60, 60, "")}
+	pacer.PlanInSlices(pacer.clock+surveyEvery, pacer)
+	if pacer.pauses != 1 {
+		t.Errorf("a round with one long slice paused %d times, each for a survey", pacer.pauses)
 	}
 }
