@@ -61,3 +61,11 @@ func (s *Set) Oldest() (oldest timestamp.Timestamp) {
 	}
 	return oldest
 }
+
+// LowestQuery is the service whose hold a collector ends in order to learn the lowest named hold,
+// since PD's protocol has no other way to ask. The answer names the service None only if there is
+// no hold. Other callers cannot tell that from a hold of that name, which TiDB's collector sets.
+const (
+	LowestQuery = "txn.DB.GC"
+	None        = "gc_worker"
+)

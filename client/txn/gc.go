@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client"
+	namedholds "github.com/ledgerline/meridian/client/holds"
 )
 
 // safePointTimeout is above the 2 s for which a member holds a call while there is no leader.
@@ -92,9 +93,10 @@ type safePointCall func(
 func lowestHold(
 	ctx context.Context, pd pdpb.PDClient, header *pdpb.RequestHeader,
 ) (uint64, *pdpb.ResponseHeader, error) {
-	reply, err := pd.UpdateServiceGCSafePoint(ctx,
-		&pdpb.UpdateServiceGCSafePointRequest{Header: header, ServiceId: []byte("txn.DB.GC")})
-	if string(reply.GetServiceId()) == "gc_worker" { // That is the safe point itself.
+	reply, err := pd.UpdateServiceGCSafePoint(ctx, &pdpb.UpdateServiceGCSafePointRequest{
+		Header: header, ServiceId: []byte(namedholds.LowestQuery),
+	})
+	if string(reply.GetServiceId()) == namedholds.None {
 		return math.MaxUint64, reply.GetHeader(), err
 	}
 	return reply.GetMinSafePoint(), reply.GetHeader(), err

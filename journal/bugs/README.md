@@ -269,6 +269,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## Transactions, scans and garbage collection
 
 - [cut-gateway-waits-holding-locks](cut-gateway-waits-holding-locks.md): a gateway kept its locks while it could not ask about another's.
+- [gc-call-ignores-gc-worker](gc-call-ignores-gc-worker.md): `DB.GC` ended transactions that a hold named `gc_worker` protected.
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.

@@ -389,7 +389,8 @@ func TestGCSparesATransactionThatAHoldProtects(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
 	admin := labtest.DB(t, c)
 	held := put(t, admin, []byte("a"), "1")
-	awaitGC(t, c, "nightly", "hold", "nightly", fmt.Sprint(uint64(held)), "--for", "1h")
+	// PD's protocol also gives this name to the safe point itself, if there is no hold.
+	awaitGC(t, c, "gc_worker", "hold", "gc_worker", fmt.Sprint(uint64(held)), "--for", "1h")
 	finish := stallCommit(t, c, []byte("b"), []byte("c"))
 	safePoint, err := admin.GC(t.Context(), put(t, admin, []byte("a"), "2"))
 	if err := errors.Join(err, finish()); err != nil || safePoint != held {
