@@ -13,6 +13,7 @@ package pdapi
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,8 @@ type UnwrappedGuard struct {
 	mu      sync.Mutex
 	newest  *ruling
 	askedAt time.Time
+	// earlier has the addresses of the members whose last answer was that of an earlier release.
+	earlier []string
 }
 
 // NewUnwrappedGuard returns the guard of a member, or of a relay if ownState is nil.
@@ -136,16 +139,26 @@ func NewUnwrappedGuard(f *Forwarder, ownState func() leadership.State) *Unwrappe
 	}
 }
 
-func (g *UnwrappedGuard) note(r ruling) {
+// note takes the ruling of the member at addr. Once all members have been rolled back, none can
+// change the setting, so a relay serves whom they serve, as it would after a restart.
+func (g *UnwrappedGuard) note(addr string, r ruling) {
+	members := g.members()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.newest == nil {
 		defer close(g.known)
-	} else if r.isBefore(*g.newest) {
-		return
 	}
-	g.newest = &r
-	g.admits.Store(!r.Refuses)
+	if g.newest == nil || !r.isBefore(*g.newest) {
+		g.newest = &r
+	}
+	g.earlier = slices.DeleteFunc(slices.Clone(members), func(member string) bool {
+		if member == addr {
+			return r.hasLog()
+		}
+		return !slices.Contains(g.earlier, member)
+	})
+	areRolledBack := g.ownState == nil && len(members) > 0 && len(g.earlier) == len(members)
+	g.admits.Store(areRolledBack || !g.newest.Refuses)
 }
 
 // refresh asks the members in the background, unless that has just been done.
@@ -161,7 +174,7 @@ func (g *UnwrappedGuard) refresh() {
 	}
 	if g.ownState != nil {
 		if own := rulingOf(g.ownState()); own.hasLog() {
-			g.note(own)
+			g.note("", own)
 		}
 	}
 	for _, addr := range g.members() {
@@ -169,7 +182,7 @@ func (g *UnwrappedGuard) refresh() {
 			ctx, cancel := context.WithTimeout(context.Background(), rulingTimeout)
 			defer cancel()
 			if r, ok := g.ask(ctx, addr); ok {
-				g.note(r)
+				g.note(addr, r)
 			}
 		}()
 	}

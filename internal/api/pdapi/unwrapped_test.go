@@ -58,6 +58,9 @@ func TestARelayFollowsTheNewestRulingThatItHasHeard(t *testing.T) {
 			{"only that log is in reach", nil, at(false, 1, 5), errUnwrapped},
 			{"a backup was restored", at(true, 1, 6), at(false, 2, 1), nil},
 			{"both links are cut", nil, nil, nil},
+			{"one member was rolled back", at(true, 2, 2), &ruling{}, errUnwrapped},
+			{"both were rolled back", &ruling{}, &ruling{}, nil},
+			{"one with an old log was upgraded again", &ruling{}, at(false, 2, 1), errUnwrapped},
 		} {
 			answers["a"].Store(step.a)
 			answers["b"].Store(step.b)
