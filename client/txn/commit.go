@@ -185,6 +185,7 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 		})
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.db.stalledRanges.note(to.route.Range, err != nil)
+			c.db.stalledNodes.note(to.replica.Node, isLost(err))
 			c.stalledBatches.note(string(keys[0]), err != nil)
 		}
 		if len(reply.GetErrors()) == 0 {

@@ -88,8 +88,8 @@ type DB struct {
 	nodes   *nodes
 	leaders leaders
 	losers  losers
-	// stalledRanges is by the ranges' IDs.
-	stalledRanges stalls[uint64]
+	// stalledRanges and stalledNodes are by their IDs.
+	stalledRanges, stalledNodes stalls[uint64]
 	// routeChecker is used only under TLS.
 	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.

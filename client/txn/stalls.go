@@ -2,12 +2,15 @@ package txn
 
 // A commit that cannot reach one range must not keep others from its keys in the rest. The fault
 // may be this gateway's alone, as with one cut link. So such a commit lets its locks expire, and
-// later ones lock nothing else until that range has answered.
+// later ones lock nothing else until that range has answered. A node leads many ranges, so what one
+// of them has shown of the node holds for all.
 
 import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/client"
 )
 
 // maxStalls is how many stalls are remembered. To forget one costs only time.
@@ -52,27 +55,38 @@ func (s *stalls[Target]) anyFor(age time.Duration) bool {
 	return false
 }
 
-// lockAll prewrites every batch, beginning with those whose ranges are stalled.
+// hasStalledLeader says whether the last prewrite to a range's likely leader was lost.
+func (db *DB) hasStalledLeader(route *client.Route) bool {
+	replicas := db.leaders.order(route)
+	return len(replicas) > 0 && db.stalledNodes.has(replicas[0].Node)
+}
+
+// lockAll prewrites every batch: first in stalled ranges, then at stalled leaders, then the rest.
 func (c *commit) lockAll(ctx context.Context, batches [][][]byte) error {
-	if len(batches) == 1 || !c.db.stalledRanges.anyFor(0) {
+	if len(batches) == 1 || (!c.db.stalledRanges.anyFor(0) && !c.db.stalledNodes.anyFor(0)) {
 		return c.db.sendAll(ctx, batches, c.prewriteBytes, c.prewrite)
 	}
 	lookups, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var stalled, others [][][]byte
+	var stalled, suspect, others [][][]byte
 	for _, keys := range batches {
 		route, err := c.db.rangeOf(keys[0])(lookups)
 		if err != nil {
 			return err
 		}
-		if c.db.stalledRanges.has(route.Range) {
+		switch {
+		case c.db.stalledRanges.has(route.Range):
 			stalled = append(stalled, keys)
-		} else {
+		case c.db.hasStalledLeader(route):
+			suspect = append(suspect, keys)
+		default:
 			others = append(others, keys)
 		}
 	}
-	if err := c.db.sendAll(ctx, stalled, c.prewriteBytes, c.prewrite); err != nil {
-		return err
+	for _, group := range [][][][]byte{stalled, suspect, others} {
+		if err := c.db.sendAll(ctx, group, c.prewriteBytes, c.prewrite); err != nil {
+			return err
+		}
 	}
-	return c.db.sendAll(ctx, others, c.prewriteBytes, c.prewrite)
+	return nil
 }

@@ -268,6 +268,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Transactions, scans and garbage collection
 
+- [cut-gateway-stalls-by-range](cut-gateway-stalls-by-range.md): a gateway with one cut link stopped a shared key once for each range beyond the cut.
 - [cut-gateway-waits-holding-locks](cut-gateway-waits-holding-locks.md): a gateway kept its locks while it could not ask about another's.
 - [gc-call-ignores-gc-worker](gc-call-ignores-gc-worker.md): `DB.GC` ended transactions that a hold named `gc_worker` protected.
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.

@@ -10,6 +10,6 @@
 
 **Fix.** The prewrite looks again after 1 s, and then after twice as long each time. A question that lasts counts as a stall.
 
-**Cost.** Over a very slow link, the first questions are wasted. Stalls are still remembered by range, and not by node. In one run with 300 ranges beyond the cut, a healthy gateway confirmed only 41 of 100 payments.
+**Cost.** Over a very slow link, the first questions are wasted. It left [cut-gateway-stalls-by-range](cut-gateway-stalls-by-range.md).
 
 **Test.** `TestACommitLooksAgainAtALockThatItCannotAskAbout`.
