@@ -19,7 +19,8 @@ const markKey = "meridian-safe-to-cancel"
 func Dial(
 	life context.Context, addrs []string, security pd.SecurityOption, options ...opt.ClientOption,
 ) (pd.Client, error) {
-	options = append(slices.Clone(options), opt.WithGRPCDialOptions(Mark()))
+	detour := grpc.WithChainUnaryInterceptor(new(startDetour).intercept)
+	options = append(slices.Clone(options), opt.WithGRPCDialOptions(Mark(), detour))
 	client, err := pd.NewClientWithContext(life, addrs, security, options...)
 	if err != nil {
 		return nil, err

@@ -10,8 +10,3 @@ func TestFrozenNodeMissesNewMembers(t *testing.T) {
 	knownbug.Expect(t, "frozen-node-misses-new-members", "FAULT: ")
 	play(t, "frozen-node-misses-new-members")
 }
-
-func TestStockStartBesideCutRelay(t *testing.T) {
-	knownbug.Expect(t, "stock-start-beside-cut-relay", "FAULT: ")
-	play(t, "stock-start-beside-cut-relay")
-}
