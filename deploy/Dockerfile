@@ -13,7 +13,7 @@ COPY --from=build /out/meridian /out/meridian-store /
 COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
 # To let a replaced container rejoin at once, mount a directory of the host's tmpfs here (-v /run/meridian:/dev/shm/meridian).
-# Never put it on a disk: a rollback marker that can be restored with the data cannot expose a restored disk.
+# On a disk, a rollback marker could be put back with the data. It is then not believed, and each restart counts as a reboot.
 ENV MERIDIAN_BOOT_DIR=/dev/shm/meridian
 VOLUME /data
 EXPOSE 2379/tcp 2379/udp

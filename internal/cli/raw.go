@@ -79,7 +79,7 @@ func (f rawFlags) run(
 }
 
 type rawConvertCmd struct {
-	Prefix string `required:"" help:"Put this before each key (\\xNN for any byte). Give '' to keep the names."`
+	Prefix string `required:"" help:"Put this before each key (\\xNN for any byte). Give an empty one to keep the names."`
 	// LeaveOversized is off because an application would miss those keys, so turn it on once the
 	// command has named one and you have another way to keep it. Nothing was measured. See
 	// journal/every-write-has-a-timestamp.md.

@@ -156,7 +156,7 @@ func importsPointInwards(sources []source) (breaches []string) {
 		from := layerOf(s.dir)
 		if from < 0 {
 			breaches = append(breaches,
-				s.dir+" is in no layer: give it one, here and in docs/architecture.md")
+				s.dir+" is in no layer: give it one, in this file")
 			continue
 		}
 		for _, imported := range s.imports {
