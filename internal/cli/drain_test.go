@@ -3,14 +3,10 @@ package cli
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/adminclient"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // The first list shows the removal. The node retires after that, or never.
@@ -18,20 +14,18 @@ func TestADrainWaitsBrieflyForItsNodeToRetire(t *testing.T) {
 	t.Parallel()
 	for _, retires := range []bool{true, false} {
 		var lists atomic.Int32
-		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/api/nodes" {
 				fmt.Fprint(w, "{}")
 				return
 			}
 			retired := lists.Add(1) > 2 && retires
 			fmt.Fprintf(w, `[{"id":4,"intent":"removed","retired":%v}]`, retired)
-		}))
-		defer leader.Close()
+		})
 		var command drainCmd
 		command.Nodes = []rangemap.NodeID{4}
 		command.Yes = true
-		addrs := []string{leader.Listener.Addr().String()}
-		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		command.api = flags.api
 		err := command.Run(t.Context())
 		if err != nil || (retires && lists.Load() != 3) {
 			t.Errorf("retires: %v; after %d lists, the drain ends with %v",
@@ -49,19 +43,17 @@ func TestADrainDoesNotSucceedForANodeThatARestoreForgot(t *testing.T) {
 		`[{"id":1,"intent":"serving"},{"id":4,"intent":"serving","totals":{"replicas":1}}]`,
 	}
 	var asked atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/api/nodes" {
 			fmt.Fprint(w, "{}")
 			return
 		}
 		fmt.Fprint(w, lists[min(int(asked.Add(1)), len(lists))-1])
-	}))
-	defer leader.Close()
+	})
 	var command drainCmd
 	command.Nodes = []rangemap.NodeID{4}
 	command.Yes = true
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); err == nil {
 		t.Error("the drain succeeded, though node 4 was never emptied")
 	}
@@ -71,17 +63,15 @@ func TestADrainDoesNotSucceedForANodeThatARestoreForgot(t *testing.T) {
 }
 
 func TestADrainIsNotOverWhileARestoreCouldUndoTheRemoval(t *testing.T) {
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/api/nodes" {
 			fmt.Fprint(w, "{}")
 			return
 		}
 		fmt.Fprint(w, `[{"id":4,"intent":"removed","removal_unsaved":true}]`)
-	}))
-	defer leader.Close()
+	})
 	var command drainCmd
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	left, err := command.progress(t.Context(), drainPlan{Nodes: []rangemap.NodeID{4}})
 	if left == "" || err != nil {
 		t.Errorf("the drain is over, with the error %v", err)

@@ -3,16 +3,12 @@ package cli
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/adminclient"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // At the first look, the node is in maintenance and leads a range. Each case is the second look. A
@@ -26,18 +22,16 @@ func TestMaintenanceThatEndsDuringTheWaitHasNotBegun(t *testing.T) {
 		`{"id":4,` + until + `}`:          true,
 	} {
 		var looks atomic.Int32
-		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/api/nodes/4" && looks.Add(1) > 1 {
 				fmt.Fprint(w, second)
 				return
 			}
 			fmt.Fprint(w, `{"id":4,"totals":{"leaders":1},`+until+`}`)
-		}))
-		defer leader.Close()
+		})
 		command := maintenanceStartCmd{For: time.Hour}
 		command.Nodes = []rangemap.NodeID{4}
-		addrs := []string{leader.Listener.Addr().String()}
-		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		command.api = flags.api
 		err := command.Run(t.Context())
 		hasEnded := err != nil && strings.Contains(err.Error(), "no longer in maintenance")
 		if (hasBegun && err != nil) || (!hasBegun && !hasEnded) {
@@ -57,18 +51,16 @@ func expectToBeginAtFourthLook(t *testing.T, first, second, third string) {
 	t.Parallel()
 	answers := []string{first, second, third, `"totals":{}`}
 	var looks atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		answer := first
 		if r.URL.Path == "/api/nodes/4" {
 			answer = answers[min(looks.Add(1), 4)-1]
 		}
 		fmt.Fprintf(w, `{"id":4,"maintenance_until":"2030-01-01T00:00:00Z",%s}`, answer)
-	}))
-	defer leader.Close()
+	})
 	command := maintenanceStartCmd{For: time.Hour}
 	command.Nodes = []rangemap.NodeID{4}
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); err != nil || looks.Load() != 4 {
 		t.Errorf("after %d looks, the command ends with %v", looks.Load(), err)
 	}

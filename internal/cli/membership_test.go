@@ -11,26 +11,20 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/cmdline"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // An earlier try has removed the member, and only the leader knows that so far.
 func TestARepeatedRemovalWaitsForTheConfirmation(t *testing.T) {
 	var asked atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		var status health.Status
 		status.ChangeUnconfirmed = r.URL.Path == "/api/group" && asked.Add(1) < 3
 		_ = json.NewEncoder(w).Encode(status)
-	}))
-	defer leader.Close()
-	addrs := []string{leader.Listener.Addr().String()}
-	flags := operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+	})
 	group, err := removeMember(t.Context(), flags, "d")
 	if err != nil || group.ChangeUnconfirmed || asked.Load() < 3 {
 		t.Errorf("after %d looks, the removal ends with %v", asked.Load(), err)
@@ -49,7 +43,7 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 		"b=" + at[2]: false, "x=" + at[1]: false, "former=h:9": true,
 	} {
 		var isRemoved atomic.Bool
-		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 			members := fmt.Sprintf(`{"name":"a","addr":%q},{"name":"b","addr":%q}`, at[0], at[1])
 			switch r.URL.Path {
 			case "/api/members":
@@ -62,12 +56,10 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 				members += fmt.Sprintf(`,{"name":"c","addr":%q}`, at[2])
 			}
 			fmt.Fprintf(w, `{"members":[%s]}`, members)
-		}))
-		defer leader.Close()
+		})
 		command := memberReplaceCmd{Old: "c", New: successor}
 		command.Yes = true
-		addrs := []string{leader.Listener.Addr().String()}
-		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		command.api = flags.api
 		err := command.Run(t.Context())
 		saysUnchanged := ExitCode(err) == cmdline.ExitRefused
 		if isRemoved.Load() != wantsRemoval || saysUnchanged == wantsRemoval {
@@ -79,17 +71,14 @@ func TestARefusedReplacementHasChangedNothing(t *testing.T) {
 
 // An earlier run has added d and removed c, and timed out while it waited for the roll.
 func TestARepeatedChangeOfMembersIsNotConfirmedUntilItIsSaved(t *testing.T) {
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			httpjson.WriteError(w, placement.ErrKeepersAway)
 			return
 		}
 		fmt.Fprint(w, `{"members":[{"name":"a","addr":"h:1"},{"name":"d","addr":"h:4"}],`+
 			`"former_members":["c"]}`)
-	}))
-	defer leader.Close()
-	addrs := []string{leader.Listener.Addr().String()}
-	flags := operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+	})
 	yes := yesFlag{Yes: true}
 	for name, run := range map[string]func(context.Context) error{
 		"add":     memberAddCmd{"d=h:4", flags}.Run,
@@ -110,7 +99,7 @@ func TestAMemberThatAnotherHearsIsNotRemovedBeforeItsSuccessorIsAdded(t *testing
 	defer follower.Close()
 	unreachable := httptest.NewServer(http.NotFoundHandler())
 	defer unreachable.Close()
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/api/members":
 			http.Error(w, `{"error":"choose another name"}`, http.StatusConflict)
@@ -120,12 +109,10 @@ func TestAMemberThatAnotherHearsIsNotRemovedBeforeItsSuccessorIsAdded(t *testing
 			fmt.Fprintf(w, `{"members":[{"name":"b","addr":%q},{"name":"c","addr":%q}]}`,
 				follower.Listener.Addr(), unreachable.Listener.Addr())
 		}
-	}))
-	defer leader.Close()
+	})
 	command := memberReplaceCmd{Old: "c", New: "d=127.0.0.1:4"}
 	command.Yes = true
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); ExitCode(err) != cmdline.ExitRefused {
 		t.Errorf("the command ends with: %v", err)
 	}
@@ -133,12 +120,9 @@ func TestAMemberThatAnotherHearsIsNotRemovedBeforeItsSuccessorIsAdded(t *testing
 
 // answering returns the flags for a leader that has one answer to every request.
 func answering(t *testing.T, answer string) operatorFlags {
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	return fakeLeader(t, func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, answer)
-	}))
-	t.Cleanup(leader.Close)
-	addrs := []string{leader.Listener.Addr().String()}
-	return operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
+	})
 }
 
 func TestARepeatedReplacementDoesNotAdviseEmptyingAVoter(t *testing.T) {
@@ -164,17 +148,14 @@ func TestAReplacementNamesTheRestartThatItWaitsFor(t *testing.T) {
 
 // Only the next leader can judge the removal of this one, so the refusal follows the handover.
 func TestARefusedRemovalSaysWhetherItHasMovedTheLead(t *testing.T) {
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/remove") {
 			http.Error(w, `{"error":"only 1 of 2 voters would be up"}`, http.StatusConflict)
 			return
 		}
 		fmt.Fprint(w, `{"leader":"a","members":[{"name":"a"},{"name":"b"},{"name":"c"}]}`)
-	}))
-	defer leader.Close()
-	addrs := []string{leader.Listener.Addr().String()}
+	})
 	for name, leads := range map[string]bool{"a": true, "b": false} {
-		flags := operatorFlags{api: adminclient.New(addrs, port.Dialer{Machine: machine.Real()})}
 		_, err := removeMember(t.Context(), flags, name)
 		saysUnchanged := ExitCode(err) == cmdline.ExitRefused
 		saysMoved := strings.Contains(fmt.Sprint(err), "has handed its leadership over")

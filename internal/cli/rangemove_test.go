@@ -3,17 +3,13 @@ package cli
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/keytext"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/planner"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // The coordinator is restored during a merge. It misses the range at the first look, and then has
@@ -21,7 +17,7 @@ import (
 func TestARangeThatARestoreForgotIsNotTakenForMergedAway(t *testing.T) {
 	t.Parallel()
 	var looks atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/api/ranges":
 			fmt.Fprint(w, `[{"id":7}]`)
@@ -30,12 +26,10 @@ func TestARangeThatARestoreForgotIsNotTakenForMergedAway(t *testing.T) {
 		default:
 			fmt.Fprint(w, `{"id":7}`)
 		}
-	}))
-	defer leader.Close()
+	})
 	var command rangeMergeCmd
 	command.ID = 7
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	err := command.Run(t.Context())
 	if err == nil || !strings.Contains(err.Error(), "is no longer being moved") {
 		t.Errorf("the merge ends with %v", err)
@@ -47,7 +41,7 @@ func TestARangeThatARestoreForgotIsNotTakenForMergedAway(t *testing.T) {
 func TestARangeIsNotTakenForMergedIntoAnOlderRoute(t *testing.T) {
 	t.Parallel()
 	var lists atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/api/ranges/7":
 			http.Error(w, `{"error":"there is no range 7"}`, http.StatusNotFound)
@@ -58,12 +52,10 @@ func TestARangeIsNotTakenForMergedIntoAnOlderRoute(t *testing.T) {
 		default:
 			fmt.Fprint(w, `[{"id":3,"epoch":{"version":3}}]`)
 		}
-	}))
-	defer leader.Close()
+	})
 	var command rangeMergeCmd
 	command.ID = 7
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); err != nil || lists.Load() < 2 {
 		t.Errorf("after %d lists, the merge ends with %v", lists.Load(), err)
 	}
@@ -79,7 +71,7 @@ func TestAReplicaIsNotTakenForMovedByAnOlderRoute(t *testing.T) {
 	}
 	routes := []string{route(1, 4), route(5, 10), route(9, 4)}
 	var looks atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/api/ranges/7":
 			fmt.Fprint(w, routes[min(looks.Add(1), 3)-1])
@@ -88,12 +80,10 @@ func TestAReplicaIsNotTakenForMovedByAnOlderRoute(t *testing.T) {
 		default:
 			fmt.Fprint(w, routes[1])
 		}
-	}))
-	defer leader.Close()
+	})
 	command := rangeMoveCmd{From: 10}
 	command.ID = 7
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); err != nil || looks.Load() != 3 {
 		t.Errorf("after %d looks, the move ends with %v", looks.Load(), err)
 	}
@@ -109,7 +99,7 @@ func TestALeaderIsNotTakenForTransferredByAnOlderRoute(t *testing.T) {
 	}
 	routes := []string{route(1, 10), route(2, 4), route(3, 10)}
 	var looks atomic.Int32
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/api/ranges/7":
 			fmt.Fprint(w, routes[min(looks.Add(1), 3)-1])
@@ -120,12 +110,10 @@ func TestALeaderIsNotTakenForTransferredByAnOlderRoute(t *testing.T) {
 		default:
 			fmt.Fprint(w, `{}`)
 		}
-	}))
-	defer leader.Close()
+	})
 	command := rangeTransferCmd{To: 10}
 	command.ID = 7
-	addrs := []string{leader.Listener.Addr().String()}
-	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	command.api = flags.api
 	if err := command.Run(t.Context()); err != nil || looks.Load() != 3 {
 		t.Errorf("after %d looks, the transfer ends with %v", looks.Load(), err)
 	}
@@ -134,7 +122,7 @@ func TestALeaderIsNotTakenForTransferredByAnOlderRoute(t *testing.T) {
 // leaderOfRange7 accepts any move of that range, which has a replica on node 10, and then leaves
 // each look at it to show.
 func leaderOfRange7(t *testing.T, show func(w http.ResponseWriter)) operatorFlags {
-	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/api/ranges/7":
 			show(w)
@@ -143,12 +131,7 @@ func leaderOfRange7(t *testing.T, show func(w http.ResponseWriter)) operatorFlag
 		default:
 			fmt.Fprint(w, `{"id":7,"replicas":[{"node":10}]}`)
 		}
-	}))
-	t.Cleanup(leader.Close)
-	addrs := []string{leader.Listener.Addr().String()}
-	var flags operatorFlags
-	flags.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
-	return flags
+	})
 }
 
 // The first answer is late, as across a failover, and no answer shows a requested move.

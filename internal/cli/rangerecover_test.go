@@ -3,7 +3,6 @@ package cli
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,10 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
-	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // divert sends a standard stream to a file until the test ends. The test must not be parallel.
@@ -53,13 +49,11 @@ func TestAnUnfinishedRebuildListsItsKeys(t *testing.T) {
 				}
 				json.NewEncoder(w).Encode(answers[call-1])
 			}
-			leader := httptest.NewServer(http.HandlerFunc(answer))
-			defer leader.Close()
+			flags := fakeLeader(t, answer)
 			var command rangeRecoverCmd
 			command.Yes = true
 			command.JSON = asJSON
-			addrs := []string{leader.Listener.Addr().String()}
-			command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+			command.api = flags.api
 
 			stdout := divert(t, &os.Stdout)
 			stderr := divert(t, &os.Stderr)
