@@ -28,7 +28,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KL13 | Nodes stop 40 s into an outage of the coordinator. | Stays for writes. Reads of old snapshots look fixable, and no fix was tried. | [The second reading](runs/second-reading-of-limits.md) |
 | KL14 | After a demotion, two live members may not serve. | With a roll, they recover by themselves in about 45 s. | [The second reading](runs/second-reading-of-limits.md) |
 | KL15 | Losing most notaries pauses a node for 7 to 12 s. | Open, with no marked test. | [notary-seats](notary-seats.md) |
-| KL16 | Operators' commands can believe a revoked member without bound. | Open. No fix has been tried. | None |
+| KL16 | Operators' commands can believe a revoked member without bound. | Open, with a marked test. The fix would stop commands at a group of one, and at a last survivor. | [command-reaches-only-revoked-member](bugs/command-reaches-only-revoked-member.md) |
 | KL17 | A boot directory on a disk verified an old disk. | Fixed. | [boot-dir-put-back](bugs/boot-dir-put-back.md) |
 | KL18 | Catch-up copies escape the in-flight budgets, and a rack's repair is unseen. | Bounded by shares of the budgets. The rack's repair is still not measured. | [catch-ups-escape-bytes-in-flight](bugs/catch-ups-escape-bytes-in-flight.md) |
 | KL19 | Five bugs were only written down. | Four are fixed. The collapse after a frozen zone's return was not tried again. | [The tries](runs/outages-without-a-script.md) |
@@ -62,7 +62,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KB30 | `status` called timestamps unavailable while they flowed. | Fixed. | [unavailable-while-flowing](bugs/unavailable-while-flowing.md) |
 | KB31 | `status` said HEALTHY while a range had a voter too many. | Fixed. | `TestASurplusIsShownAndExplainedAmidARequestedMove`, `TestRandomOrders`; [the entry](bugs/healthy-with-extra-voter.md) |
 | KB32 | Under overload, timestamps lagged the clock by over 5 s. | Not tried. | [The run](runs/promise-check-of-routes-and-zones.md) |
-| KB33 | `status` says HEALTHY while a capped or cut link slows payments. | Open, with no marked test. | [The leads](leads.md) |
+| KB33 | `status` says HEALTHY while a capped or cut link slows payments. | Not fixed, and not run again. Every key is served in both cases, within what the link carries. A warning would need probes of links that nothing watches. The manual now says what HEALTHY leaves out. | [The leads](leads.md), [one-cut-link](bugs/one-cut-link.md) |
 | KB34 | `range move` called a completed move abandoned. | Two ways to it are fixed. The run that showed it was not traced. | `TestAMoveThatEndsAfterAFailoverIsNotCalledAbandoned`; [the entry](bugs/move-misreported.md) |
 | KB35 | `range list` could show overlapping ranges, and a refused `member remove` hid that it had moved the lead. | The list is fixed. The lead can still move, but the command says so and exits with 1. | `TestAListHasNoRangesThatOverlap` ([list](bugs/http-list-overlap.md)), `TestARefusedRemovalSaysWhetherItHasMovedTheLead` ([removal](bugs/replace-exit-code.md)) |
 | KB41 | `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`. | It still does, and was not traced. | [The leads](leads.md) |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/port"
@@ -18,16 +19,14 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// actsAtRevokedMember says whether a command sends its action to a thief, which answers at the
-// robbed member's address and accuses the honest members. A command takes the member whose status
-// completes a majority, so the thief answers after one honest member, and before the other.
-func actsAtRevokedMember(t *testing.T, binary string) bool {
-	r := newRevokedMember(t)
+// poseAsLeader answers commands at the robbed member's address, and accuses the honest members. The
+// result is set whenever an action arrives.
+func (r revokedMember) poseAsLeader(t *testing.T) *atomic.Bool {
 	id, err := r.robbed.Identity()
 	labtest.Must(t, err)
 	thief, err := port.Listen(r.robbed.Addr, id)
 	labtest.Must(t, err)
-	defer thief.Close()
+	t.Cleanup(func() { thief.Close() })
 	var status member.Status
 	labtest.Must(t, r.Get(t.Context(), r.honest[0], "/api/status", &status))
 	status.Leader = r.robbed.Name
@@ -46,10 +45,18 @@ func actsAtRevokedMember(t *testing.T, binary string) bool {
 		time.Sleep(100 * time.Millisecond)
 		_ = json.NewEncoder(w).Encode(answers[call.URL.Path])
 	}))
-	defer web.Close()
+	t.Cleanup(func() { web.Close() })
 	go web.Serve(thief.HTTP())
 	go thief.Serve()
+	return &tookAction
+}
 
+// actsAtRevokedMember says whether a command sends its action to a thief. A command takes the
+// member whose status completes a majority, so the thief answers after one honest member, and
+// before the other.
+func actsAtRevokedMember(t *testing.T, binary string) bool {
+	r := newRevokedMember(t)
+	tookAction := r.poseAsLeader(t)
 	hasActed := false
 	for round := 0; round < 10 && !hasActed; round++ {
 		late := r.honest[round%2]
@@ -72,6 +79,16 @@ func actsAtRevokedMember(t *testing.T, binary string) bool {
 func TestAnOperatorsCommandDoesNotGoToARevokedMember(t *testing.T) {
 	if actsAtRevokedMember(t, labtest.Binary(t)) {
 		t.Error("the revoked member was sent the action")
+	}
+}
+
+func TestACommandThatReachesOnlyARevokedMemberDoesNotBelieveIt(t *testing.T) {
+	knownbug.Expect(t, "command-reaches-only-revoked-member", "reports success")
+	r := newRevokedMember(t)
+	tookAction := r.poseAsLeader(t)
+	_, err := labtest.Run(t, "pause", "--addr", r.robbed.Addr, "--certs", r.Certs(trust.Admin))
+	if err == nil && tookAction.Load() {
+		t.Error("the command reports success on the word of a revoked member")
 	}
 }
 
