@@ -25,7 +25,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "Member {{ $labels.instance }} does not answer, has no vote, or has a disk that hangs or is full."
+          summary: "Member {{ $labels.instance }} does not answer, has no vote, or its writes fail or are slow."
           runbook: docs/runbooks.md#meridianmemberout
       - alert: MeridianMemberUnheard
         # A member that is cut off never hears that it has lost its vote, so only the leader can tell.
@@ -106,7 +106,8 @@ groups:
           summary: "{{ $value }} storage nodes wait for node {{ $labels.node }} after a reboot, restore or recovery."
           runbook: docs/runbooks.md#meridianstoragenodeawaited
       - alert: MeridianRepairStalled
-        expr: max(meridian_ranges_troubled{trouble="degraded"}) > 0 and max(meridian_copies) == 0
+        # A replica on a node in maintenance is not meant to be replaced.
+        expr: max(meridian_ranges_troubled{trouble="degraded"}) - (max(meridian_ranges_waiting{cause="maintenance"}) or vector(0)) > 0 and max(meridian_copies) == 0
         # This is longer than the planner waits, by default, for a dead node or rack to return.
         for: 45m
         labels: {severity: page}

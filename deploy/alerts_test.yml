@@ -29,6 +29,21 @@ tests:
             exp_annotations:
               summary: 7 ranges are short of a replica, and nothing is being copied.
               runbook: docs/runbooks.md#meridianrepairstalled
+  - name: ranges that wait for maintenance are no stalled repair, and hide none
+    interval: 1m
+    input_series:
+      - {series: 'meridian_ranges_troubled{trouble="degraded"}', values: 7x60 9x60}
+      - {series: 'meridian_ranges_waiting{cause="maintenance"}', values: 7x120}
+      - {series: meridian_copies, values: 0x120}
+    alert_rule_test:
+      - {alertname: MeridianRepairStalled, eval_time: 60m}
+      - alertname: MeridianRepairStalled
+        eval_time: 110m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 2 ranges are short of a replica, and nothing is being copied.
+              runbook: docs/runbooks.md#meridianrepairstalled
   - name: a long wait names its cause, and a crash loop its node
     interval: 1m
     input_series:

@@ -16,13 +16,9 @@ import (
 	"github.com/ledgerline/meridian/internal/logqueue"
 )
 
-const (
-	// maxPartBytes of a request go into one line. Even with every byte escaped, that line is
-	// shorter than the 48 KiB at which journald breaks one.
-	maxPartBytes = 7 << 10
-	// writeWait is how long an action waits for its lines to be written.
-	writeWait = 5 * time.Second
-)
+// maxPartBytes of a request go into one line. Even with every byte escaped, that line is shorter
+// than the 48 KiB at which journald breaks one.
+const maxPartBytes = 7 << 10
 
 var errUnwritten = errors.New("this server's log is not being read, or its disk is full, so the " +
 	"action cannot be audited, and was not done: restart whatever collects its standard error, " +
@@ -36,7 +32,7 @@ type Action struct{ Who, From, What string }
 
 // Begin returns once the request is in the log. If it fails, the action must not be taken.
 func (a Action) Begin(ctx context.Context, request string) error {
-	ctx, cancel := context.WithTimeout(ctx, writeWait)
+	ctx, cancel := context.WithTimeout(ctx, logqueue.Patience)
 	defer cancel()
 	message := "admin action"
 	for _, part := range partsOf(request) {

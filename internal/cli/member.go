@@ -55,7 +55,7 @@ func printMembers(members []health.Member) {
 		case m.Status.Uncallable:
 			state = "calls to it fail"
 		case m.Status.Sick:
-			state = "its disk hangs or is full"
+			state = "its writes fail or are slow"
 		case m.Status.DiskState != leadership.Verified:
 			state = "not voting yet"
 		case m.CutOff:

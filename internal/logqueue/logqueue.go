@@ -23,6 +23,8 @@ const (
 	maxQueuedBytes = 1 << 20
 	// exitWait is how long a process that is ending waits for its last lines to be written.
 	exitWait = 2 * time.Second
+	// Patience is how long a write may take before the log counts as blocked.
+	Patience = 5 * time.Second
 )
 
 // Stderr is the queue of this process's log.
@@ -41,6 +43,8 @@ type Queue struct {
 	written chan struct{}
 	// writing is the same for the bytes that the goroutine has taken. It is nil if none runs.
 	writing chan struct{}
+	// takenAt is when the goroutine took those bytes.
+	takenAt time.Time
 	// unreported counts the lines that were dropped since the log last said so.
 	unreported uint64
 
@@ -66,6 +70,7 @@ func (q *Queue) Write(line []byte) (int, error) {
 	}
 	if q.writing == nil {
 		q.writing = q.written
+		q.takenAt = time.Now()
 		go q.drain()
 	}
 	return len(line), nil
@@ -86,6 +91,7 @@ func (q *Queue) take() (lines []byte, written chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lines = q.queued
+	q.takenAt = time.Now()
 	q.writing = q.written
 	q.queued = nil
 	q.written = nil
@@ -170,6 +176,21 @@ func (q *Queue) FlushBeforeExit() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), exitWait)
 	defer cancel()
 	return q.Flush(ctx) == nil
+}
+
+// IsFailing says whether a write is blocked, or lines were lost and none has been written since.
+// Only a write shows that there is room again, and an idle server makes none. So after a loss
+// IsFailing logs a line, whose fate a later call reports. It never waits.
+func (q *Queue) IsFailing() bool {
+	q.mu.Lock()
+	isIdle := q.writing == nil
+	isBlocked := !isIdle && time.Since(q.takenAt) >= Patience
+	hasLost := q.unreported > 0
+	q.mu.Unlock()
+	if hasLost && isIdle {
+		slog.Error("a write to this log has failed, and this line tries it again")
+	}
+	return isBlocked || hasLost
 }
 
 // Dropped counts the lines that have been dropped.

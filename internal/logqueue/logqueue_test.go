@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +75,49 @@ func TestALineThatCouldNotBeWrittenIsNotConfirmed(t *testing.T) {
 	if string(disk.content) != "first\nsec\nfourth\n" || q.Dropped() != 2 {
 		t.Errorf("the log is %q, and %d lines count as dropped", disk.content, q.Dropped())
 	}
+}
+
+func TestAFullLogIsFailingUntilItHasRoomThoughNothingElseIsLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &smallDisk{}
+		q := New(disk)
+		defer slog.SetDefault(slog.Default())
+		slog.SetDefault(slog.New(slog.NewTextHandler(q, nil)))
+		isFailing := func() bool {
+			defer synctest.Wait()
+			return q.IsFailing()
+		}
+		slog.Info("lost")
+		synctest.Wait()
+		for range 3 {
+			if !isFailing() {
+				t.Fatal("a full log passes for sound")
+			}
+		}
+		disk.roomBytes = 1000
+		isFailing()
+		if isFailing() {
+			t.Errorf("a log with room is failing, and holds %q", disk.content)
+		}
+	})
+}
+
+func TestALogIsFailingWhileAWriteIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := New(writer)
+		fmt.Fprintln(q, "line")
+		if q.IsFailing() {
+			t.Error("a write that has just begun counts as blocked")
+		}
+		time.Sleep(Patience)
+		if !q.IsFailing() {
+			t.Error("a blocked log passes for sound")
+		}
+		bufio.NewScanner(reader).Scan()
+		time.Sleep(Patience)
+		if q.IsFailing() {
+			t.Error("a log that has been read is failing")
+		}
+	})
 }

@@ -534,6 +534,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.
 - [busy-leader-makes-drain-exit-2](busy-leader-makes-drain-exit-2.md): a busy leader made `drain` exit 2 while the drain went on.
+- [deleted-directory-blamed-on-disk](deleted-directory-blamed-on-disk.md): `status` said that a sound disk "hangs or is full".
 - [drain-outlasts-restore](drain-outlasts-restore.md): `drain` says that nodes are emptied and removed, when a restore has only forgotten them.
 - [drain-refused-but-done](drain-refused-but-done.md): a command said "refused" about a change that it had made.
 - [failed-log-write-passes-for-audit](failed-log-write-passes-for-audit.md): actions ran without an audit line once writes to the log failed.
@@ -543,6 +544,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [full-port-does-not-tell-grpc-callers](full-port-does-not-tell-grpc-callers.md): a full port told gRPC callers "frame too large".
 - [grpc-actions-not-audited](grpc-actions-not-audited.md): an admin's gRPC calls were not in the audit log.
 - [healthy-too-soon](healthy-too-soon.md): `status` said HEALTHY while ranges broke their rule.
+- [healthy-with-full-log](healthy-with-full-log.md): `status` said HEALTHY while a member's log was full, or its certificate files were refused.
 - [kubernetes-members-have-no-zone](kubernetes-members-have-no-zone.md): the Kubernetes files give members and relays no `--zone`.
 - [losable-rack-stops-cluster](losable-rack-stops-cluster.md): `status` says that any rack can be lost, and losing one stops the whole cluster.
 - [losable-zone-stops-all-ranges](losable-zone-stops-all-ranges.md): `status` says that any zone can be lost, and losing the large one stops every range for 10 s.
@@ -560,6 +562,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [rack-maintenance-stops-all-ranges](rack-maintenance-stops-all-ranges.md): a planned reboot of a large rack stops every range for 10 s.
 - [refused-change-takes-effect](refused-change-takes-effect.md): on an outdated log, commands exited 4, and took effect.
 - [removed-member-warning](removed-member-warning.md): a removed member is reported as a lost relay.
+- [repair-alert-in-maintenance](repair-alert-in-maintenance.md): `MeridianRepairStalled` paged for planned maintenance.
 - [replace-exit-code](replace-exit-code.md): `member replace` removed a member, and then said that nothing was changed.
 - [finalize-amid-handover](finalize-amid-handover.md): `upgrade finalize` gave up when the lead moved.
 - [replaced-member-status](replaced-member-status.md): a member whose copy leads says that timestamps are refused.

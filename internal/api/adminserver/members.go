@@ -48,7 +48,7 @@ func (s *Server) whyNotReady(ctx context.Context) string {
 	case own.Uncallable:
 		return "the other members' calls to it fail"
 	case own.Sick:
-		return "its disk is not keeping up"
+		return "writes to its disk fail or are slow"
 	case own.Leader == "":
 		return "it knows no leader"
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/logqueue"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -62,6 +63,10 @@ type Status struct {
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 	// ExpiresWithAuthority names the authority, if it is that which expires first.
 	ExpiresWithAuthority string `json:"expires_with_authority,omitempty"`
+	// CertificateRefused says why the member keeps its previous certificate, despite new files.
+	CertificateRefused string `json:"certificate_refused,omitempty"`
+	// LogFailing says that the member's log takes no lines, so that it can audit no action.
+	LogFailing bool `json:"log_failing,omitempty"`
 	// Overloaded lists the frontends, of members and relays, that report that they cannot keep up.
 	Overloaded []OverloadedFrontend `json:"overloaded_frontends,omitempty"`
 	// KeptFromRelays counts this member's stock PD clients that would be sent to a relay, if relays
@@ -85,6 +90,10 @@ func (ch *Checker) Status() Status {
 	expiry := ch.dialer.Identity.Expiry()
 	status.CertificateExpires = expiry.At
 	status.ExpiresWithAuthority = expiry.Authority
+	if err := ch.dialer.Identity.Refusal(); err != nil {
+		status.CertificateRefused = err.Error()
+	}
+	status.LogFailing = logqueue.Stderr.IsFailing()
 	status.Overloaded = overloadedAmong(ch.member.Frontend().Frontends())
 	status.KeptFromRelays = ch.keptFromRelays()
 	status.AdmitsUnwrappedPD = admittingUnwrappedPD(ch.member.State())

@@ -71,7 +71,7 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 
 func (n *Node) checkDiskForRecovery() error {
 	if n.writes.blamedFor(n.Now) > hungWrite {
-		return fmt.Errorf("%s cannot write to its disk, which hangs or is full: "+
+		return fmt.Errorf("%s cannot write to its disk, and its log may say why: "+
 			"ask another member, with --addr", n.self.Name)
 	}
 	return nil

@@ -402,7 +402,7 @@ func logChange(was, is Status) {
 	case is.Uncallable && !was.Uncallable:
 		slog.Warn("this member will not lead: the others hear it, but their calls to it fail")
 	case is.Sick && !was.Sick:
-		slog.Warn("this member will not lead: its disk is slow, hung or full")
+		slog.Warn("this member will not lead: writes to its disk fail or are slow")
 	case was.Sick && !is.Sick:
 		slog.Info("this member may lead again: its disk keeps up, and it can be called")
 	}

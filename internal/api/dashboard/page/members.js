@@ -27,7 +27,7 @@ function describe(member, status) {
   if (!member.up)
     return { frozen: "frozen", dead: "killed" }[stateOf(member.addr)] ?? "not answering";
   if (member.name === status.leader) return `leads term ${status.term}`;
-  if (member.sick) return "its disk hangs or is full";
+  if (member.sick) return "its writes fail or are slow";
   // The JSON key "standing" is the member's disk state, and "current" means verified.
   if (member.standing !== "current") return "catching up, and does not vote";
   if (member.learner) return "has no vote";

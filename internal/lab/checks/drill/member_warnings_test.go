@@ -1,0 +1,104 @@
+package drill
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// awaitWarning waits until `status` gives a warning, or until it no longer does.
+func awaitWarning(t *testing.T, c *cluster.Cluster, code string, want bool) (got health.Warning) {
+	t.Helper()
+	labtest.Await(t, func() error {
+		output, err := labtest.Run(t,
+			"status", "--json", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+		if err != nil {
+			return err
+		}
+		var o health.Overview
+		labtest.Must(t, json.Unmarshal([]byte(output), &o))
+		i := slices.IndexFunc(o.Warnings, func(w health.Warning) bool { return w.Code == code })
+		if (i >= 0) != want {
+			return fmt.Errorf("%s is expected: %t, and the warnings are %v", code, want, o.Warnings)
+		}
+		if want {
+			got = o.Warnings[i]
+		}
+		return nil
+	})
+	return got
+}
+
+func TestStatusWarnsWhileAMembersLogTakesNoLines(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Members: 1, TLS: true})
+	reader := logToPipe(t, c.Members[0])
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	labtest.Must(t, reader.Close())
+	_, err := labtest.Run(t, "pause", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+	if err == nil {
+		t.Fatal("an action is taken without a log")
+	}
+	awaitWarning(t, c, "log-failing", true)
+
+	reader, err = os.OpenFile(c.Members[0].LogPath(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	labtest.Must(t, err)
+	defer reader.Close()
+	awaitWarning(t, c, "log-failing", false)
+}
+
+func TestStatusWarnsWhileAMemberRefusesItsCertificateFiles(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	member := c.Members[1]
+	path := filepath.Join(member.Flag("--certs"), trust.KeyFile)
+	key, err := os.ReadFile(path)
+	labtest.Must(t, err)
+	labtest.Must(t, os.WriteFile(path, key[:len(key)/2], 0o600))
+	text := awaitWarning(t, c, "certificate-refused", true).Text
+	if !strings.Contains(text, "member "+member.Name) || !strings.Contains(text, "unusable") {
+		t.Errorf("the warning is %q", text)
+	}
+	labtest.Must(t, os.WriteFile(path, key, 0o600))
+	awaitWarning(t, c, "certificate-refused", false)
+}
+
+func TestADeletedDirectoryIsNotBlamedOnTheDisk(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	member := cluster.Except(c.Members, labtest.Leader(t, c))[0]
+	// A member that is writing could make a new file in the midst of a deletion.
+	labtest.Must(t, os.Rename(member.DataDir(), member.DataDir()+".gone"))
+	labtest.Await(t, func() error {
+		// Only a write shows the loss.
+		_, err := labtest.Run(t, "pause", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+		return err
+	})
+	warning := awaitWarning(t, c, "member-sick", true)
+	if strings.Contains(warning.Text, "full") || !strings.Contains(warning.Remedy, "directory") {
+		t.Errorf("the warning is %v", warning)
+	}
+	labtest.Await(t, func() error {
+		log := member.LogTail(1000)
+		if !strings.Contains(log, machine.ErrFileGone.Error()) &&
+			!strings.Contains(log, syscall.ENOENT.Error()) {
+			return fmt.Errorf("the log does not give the cause:\n%s", log)
+		}
+		return nil
+	})
+
+	member.Kill()
+	labtest.Must(t, member.Start())
+	labtest.Await(t, func() error { return c.Current(t.Context(), member) })
+}
