@@ -25,8 +25,6 @@ const (
 	// longer renews its primary lock after each renewalInterval.
 	lockLife        = 3 * time.Second
 	renewalInterval = time.Second
-	// firstAskFor is how long a prewrite asks about a lock before it looks again. It then doubles.
-	firstAskFor = time.Second
 	// rollbackWait is how long a failed Commit waits for its locks to go, so that the caller's next
 	// try does not meet them.
 	rollbackWait = 500 * time.Millisecond
@@ -81,6 +79,8 @@ type commit struct {
 	transit   time.Duration
 	// stalledBatches is by their first keys.
 	stalledBatches stalls[string]
+	// tries are those of prewrites, and of the primary key's commit.
+	tries activity
 
 	mu sync.Mutex
 	// mayBeLocked has the keys of each prewrite that was not refused.
@@ -156,7 +156,7 @@ func (c *commit) keepAlive(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		// If the lock expires and is rolled back, the commit finds that out.
-		if !c.stalledBatches.anyFor(lockLife) {
+		if !c.stalledBatches.anyFor(lockLife) && !c.tries.isIdleFor(lockLife) {
 			_ = c.db.atLeader(ctx, c.db.rangeOf(c.primary), renew)
 		}
 		select {
@@ -169,12 +169,14 @@ func (c *commit) keepAlive(ctx context.Context) {
 // prewrite locks some keys. It waits for an older transaction's lock, and gives way to a younger
 // one's, so no two transactions wait for each other.
 func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
+	c.tries.begin()
+	defer c.tries.end()
 	mutations := make([]*kvrpcpb.Mutation, len(keys))
 	for i, key := range keys {
 		mutations[i] = c.txn.writes[string(key)]
 	}
 	var pauses backoff
-	askFor := firstAskFor
+	var asks inquiry
 	for {
 		header := to.header()
 		header.TaskId = c.seniority
@@ -205,16 +207,8 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 				locks = append(locks, lock)
 			}
 		}
-		// A lock's primary key may be out of this gateway's reach, while the lock soon goes.
-		c.stalledBatches.note(string(keys[0]), true)
-		asking, stopAsking := context.WithTimeout(ctx, askFor)
-		met, err := c.db.resolve(asking, to, locks, lockQuestion{})
-		isOverdue := err != nil && asking.Err() != nil && ctx.Err() == nil
-		stopAsking()
-		if isOverdue {
-			askFor *= 2
-			continue
-		}
+		c.stalledBatches.note(string(keys[0]), true) // The question may get no answer.
+		met, err := asks.resolve(ctx, to, locks, lockQuestion{})
 		if err != nil {
 			return err
 		}
@@ -249,6 +243,8 @@ func (c *commit) commitPrimary(
 		var objection *kvrpcpb.KeyError
 		mayHaveCommitted := false
 		try := func(ctx context.Context, to target) (err error) {
+			c.tries.begin()
+			defer c.tries.end()
 			count = countHeld(to.route, keys)
 			objection, err = c.commitKeys(ctx, to, keys[:count], commitTS)
 			mayHaveCommitted = mayHaveCommitted || isLost(err)

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -85,6 +86,32 @@ type metLocks struct {
 
 func errLocked(key []byte) error {
 	return fmt.Errorf("another transaction still has a lock on %.64q", key)
+}
+
+// firstAskFor is how long a request asks about locks before it looks again. It then doubles.
+const firstAskFor = time.Second
+
+// inquiry is one request's series of questions about the locks in its way. A lock's primary key may
+// be out of this gateway's reach, while the lock soon goes. So each question has a time limit.
+type inquiry struct{ overdue int }
+
+// resolve is DB.resolve, except that all locks count as held if the answers are overdue.
+func (q *inquiry) resolve(
+	ctx context.Context, shownBy target, locks []*kvrpcpb.LockInfo, question lockQuestion,
+) (metLocks, error) {
+	asking, stop := context.WithTimeout(ctx, firstAskFor<<q.overdue)
+	defer stop()
+	met, err := shownBy.db.resolve(asking, shownBy, locks, question)
+	if err == nil || asking.Err() == nil || ctx.Err() != nil {
+		return met, err
+	}
+	q.overdue++
+	var held [][]byte
+	for _, lock := range locks {
+		held = append(held, lock.Key)
+	}
+	slices.SortFunc(held, bytes.Compare)
+	return metLocks{held: held}, nil
 }
 
 // resolve commits or rolls back those of a node's locks whose transactions have ended.

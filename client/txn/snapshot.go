@@ -65,12 +65,13 @@ func (s *Snapshot) readPastLocks(
 ) (map[string][]byte, error) {
 	found := make(map[string][]byte, len(keys))
 	var pauses backoff
+	var asks inquiry
 	for len(keys) > 0 {
 		locks, err := s.read(ctx, to, keys, kvrpcpb.IsolationLevel_SI, found)
 		if err != nil || len(locks) == 0 {
 			return found, err
 		}
-		met, err := s.db.resolve(ctx, to, locks, lockQuestion{readTS: s.ts})
+		met, err := asks.resolve(ctx, to, locks, lockQuestion{readTS: s.ts})
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,9 @@ package txn
 // may be this gateway's alone, as with one cut link. So such a commit lets its locks expire, and
 // later ones lock nothing else until that range has answered. A node leads many ranges, so what one
 // of them has shown of the node holds for all.
+//
+// A commit also lets its locks expire while it waits for anything but a storage node, such as a
+// timestamp or a route.
 
 import (
 	"context"
@@ -53,6 +56,32 @@ func (s *stalls[Target]) anyFor(age time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// activity knows since when nothing has been under way.
+type activity struct {
+	mu       sync.Mutex
+	underWay int
+	endedAt  time.Time
+}
+
+func (a *activity) begin() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.underWay++
+}
+
+func (a *activity) end() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.underWay--
+	a.endedAt = time.Now()
+}
+
+func (a *activity) isIdleFor(age time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.underWay == 0 && time.Since(a.endedAt) >= age
 }
 
 // hasStalledLeader says whether the last prewrite to a range's likely leader was lost.

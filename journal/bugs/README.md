@@ -270,6 +270,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [cut-gateway-stalls-by-range](cut-gateway-stalls-by-range.md): a gateway with one cut link stopped a shared key once for each range beyond the cut.
 - [cut-gateway-waits-holding-locks](cut-gateway-waits-holding-locks.md): a gateway kept its locks while it could not ask about another's.
+- [gateway-without-timestamps-keeps-locks](gateway-without-timestamps-keeps-locks.md): a gateway that was cut from the members renewed its locks for a minute.
+- [reader-hangs-on-lock-that-is-gone](reader-hangs-on-lock-that-is-gone.md): a reader went on asking about a lock that had gone.
 - [gc-call-ignores-gc-worker](gc-call-ignores-gc-worker.md): `DB.GC` ended transactions that a hold named `gc_worker` protected.
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
