@@ -10,3 +10,8 @@ func TestFrozenNodeMissesNewMembers(t *testing.T) {
 	knownbug.Expect(t, "frozen-node-misses-new-members", "FAULT: ")
 	play(t, "frozen-node-misses-new-members")
 }
+
+func TestAdminClientBesideCutLeader(t *testing.T) {
+	knownbug.Expect(t, "admin-client-beside-cut-leader", "FAULT: ")
+	play(t, "admin-client-beside-cut-leader")
+}
