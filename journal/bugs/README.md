@@ -347,7 +347,9 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [crash-loop-goes-unnoticed](crash-loop-goes-unnoticed.md): a storage node that crashes every few seconds is given leaders again each time.
 - [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
 - [dead-replica-unreported](dead-replica-unreported.md): a dead replica on a node that stalls is never reported.
+- [drain-accepted-after-failover](drain-accepted-after-failover.md): just after a failover, a drain counts both ends of a move.
 - [drain-accepted-amid-move](drain-accepted-amid-move.md): a drain that leaves too few racks is accepted while the node's ranges are moving.
+- [drain-accepted-while-deletions-held](drain-accepted-while-deletions-held.md): a drain without room is accepted while deletions are held.
 - [drain-accepted-without-room](drain-accepted-without-room.md): a drain that cannot fit is accepted, if two rules share the nodes.
 - [drain-never-ends-beside-cut-link](drain-never-ends-beside-cut-link.md): a drain retries the same cut link, though another replica could send the copy.
 - [drain-of-displaced-replica-never-ends](drain-of-displaced-replica-never-ends.md): the drain of a replica that was repaired into another zone is accepted, and cannot end.

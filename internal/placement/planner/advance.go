@@ -190,7 +190,7 @@ func (p *Planner) promoteStep(r *rangemap.Range, m *move, step Step) Step {
 		step.Replaces = replaced
 		return step
 	}
-	if next := p.bestNextLeader(r); next != nil {
+	if next := p.leaderToFinish(r, m); next != nil {
 		step.Kind = Transfer
 		step.Node = next.ID
 		m.settlesAt = p.now + learnerSettlesWithin
@@ -277,7 +277,7 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return step, false
 	}
 	if !nextCanLead {
-		best := p.bestNextLeader(r)
+		best := p.leaderToFinish(r, m)
 		if best == nil {
 			return Step{}, false
 		}

@@ -55,3 +55,27 @@ func (p *Planner) senderRoundCut(r *rangemap.Range, m *move) *node {
 	}
 	return next
 }
+
+// leaderToFinish picks the voter that takes the lead from a move's leaver, or returns nil. A leader
+// that does not reach the new replica cannot end the move, so even a draining node is better.
+func (p *Planner) leaderToFinish(r *rangemap.Range, m *move) *node {
+	best := p.bestNextLeader(r)
+	if best == nil || m.Kind != AddLearner || !p.areApart(best.ID, m.To) {
+		return best
+	}
+	other := p.bestNextLeader(withoutReplicaOn(r, best.ID))
+	if other == nil || p.wouldLoseReplica(r, other) ||
+		p.rules.at(r.Start).standingOf(other) == outOfReach {
+		return best
+	}
+	return other
+}
+
+// evictionBesideCut is for a repair that has no target. If its replica is only cut off from the
+// leader, the repair may wait for ever, and must not hold up a drain that has a target.
+func (p *Planner) evictionBesideCut(r *rangemap.Range, repair *Move) need {
+	if !repair.Reason.Cause.urgent() || repair.From == 0 || !p.areApart(r.Leader, repair.From) {
+		return need{}
+	}
+	return p.evictionNeed(r, p.rules.at(r.Start))
+}

@@ -31,6 +31,8 @@ type demandKind struct {
 	// replicas is how many each range needs. siblings is how many more of its replicas another
 	// demand sends to the same targets.
 	replicas, siblings int
+	// surplus is how many replicas beyond its rule each range keeps, since deletions are held.
+	surplus int
 	// taken has the places of the replicas that stay, in order.
 	taken [maxReplicas]place
 	// isOnLeaving says that the ranges have a replica on the nodes that are to be drained.
@@ -113,7 +115,11 @@ func (p *Planner) addDemands(
 		staying = slices.DeleteFunc(staying, isDropped)
 		going = slices.DeleteFunc(going, isDropped)
 	}
-	lacking := rule.Replicas - len(staying)
+	if p.policy.KeepsSurplus {
+		kept := min(p.countVoters(r).voters, len(holders), maxReplicas)
+		kind.surplus = max(kept-rule.Replicas, 0)
+	}
+	lacking := rule.Replicas + kind.surplus - len(staying)
 	if lacking <= 0 {
 		return
 	}
@@ -176,14 +182,28 @@ func (r *rule) fullZonesBut(own *zoneState, holders []*node) (zones [maxReplicas
 // droppedByMove returns the node that a range with a replica too many loses by its move, or 0. A
 // copy to one of the going nodes replaces nothing.
 func (p *Planner) droppedByMove(r *rangemap.Range, going []*node) rangemap.NodeID {
-	t := p.tasks.of(r.ID)
+	m := p.presentOrInheritedMove(r)
 	switch {
-	case t == nil || t.move == nil || (t.move.Kind != AddLearner && t.move.Kind != Remove):
+	case m == nil || (m.Kind != AddLearner && m.Kind != Remove):
 		return 0
-	case t.move.abandoned || slices.Contains(going, p.node(t.move.To)):
-		return t.move.To
+	case m.abandoned || slices.Contains(going, p.node(m.To)):
+		return m.To
 	}
-	return p.leaverOf(r, t.move)
+	return p.leaverOf(r, m)
+}
+
+// presentOrInheritedMove returns a range's move, or nil. Just after a failover a range may have a
+// learner and no move yet. It then returns the move that will adopt that learner.
+func (p *Planner) presentOrInheritedMove(r *rangemap.Range) *move {
+	if t := p.tasks.of(r.ID); t != nil && t.move != nil {
+		return t.move
+	}
+	learner := p.countVoters(r).learner
+	if learner == 0 {
+		return nil
+	}
+	from := cmp.Or(p.handedOffLeaver(r), p.namedLeaver(r))
+	return &move{Move: Move{Kind: AddLearner, From: from, To: learner}, replacesFrom: from != 0}
 }
 
 // presentAndComingHolders appends a range's nodes, with the target of a copy that has begun. That
@@ -213,7 +233,7 @@ func (d *demand) claimOn(targets []*node) claim {
 
 // checkFits returns an error if the targets could not meet a demand even if it were the only one.
 func (d *demand) checkFits(targets []*node, free func(*node) int64) error {
-	wanted := d.rule.Replicas
+	wanted := d.rule.Replicas + d.surplus
 	where := ""
 	if d.zone != nil {
 		wanted = d.rule.Zones[d.zone.name]

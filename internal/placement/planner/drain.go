@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,6 +84,10 @@ func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
 			if d.checkFits(all, free) != nil {
 				continue
 			}
+		}
+		if err != nil && d.surplus > 0 {
+			return fmt.Errorf("%w; that counts the extra replicas which are kept "+
+				"until `meridian resume --deletions`", err)
 		}
 		if err != nil {
 			return err

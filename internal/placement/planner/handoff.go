@@ -282,8 +282,14 @@ func (p *Planner) inheritNode(n *node, h NodeHandoff, madeAt time.Duration) {
 // inheritedVoterToRemove returns the node whose replica a predecessor's copy of this range was
 // meant to replace, or 0 if that is unknown. It forgets the answer, which is for one move only.
 func (p *Planner) inheritedVoterToRemove(r *rangemap.Range) rangemap.NodeID {
-	inherited := p.takeover.copies[r.ID]
+	leaver := p.handedOffLeaver(r)
 	delete(p.takeover.copies, r.ID)
+	return leaver
+}
+
+// handedOffLeaver is inheritedVoterToRemove for a dry run: it forgets nothing.
+func (p *Planner) handedOffLeaver(r *rangemap.Range) rangemap.NodeID {
+	inherited := p.takeover.copies[r.ID]
 	if hasReplicaOn(r, inherited.To) && hasReplicaOn(r, inherited.From) {
 		return inherited.From
 	}

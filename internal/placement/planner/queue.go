@@ -250,6 +250,14 @@ func (p *Planner) serve(t *task) bool {
 		current.retry = recheckAfter
 	} else if current.Kind == AddLearner {
 		target, exists := p.chooseTarget(&r, &current.Move)
+		if !exists {
+			if eviction := p.evictionBesideCut(&r, &current.Move); eviction.exists() {
+				target, exists = p.chooseTarget(&r, &eviction.Move)
+				if exists {
+					current = eviction
+				}
+			}
+		}
 		if target == nil && exists {
 			return false
 		}

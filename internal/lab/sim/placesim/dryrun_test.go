@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -143,5 +144,32 @@ func TestAMoveUnderWayDoesNotHelpADrain(t *testing.T) {
 			w.expectDrainRefused(t, 3, "would have only")
 			return t.Failed() || from.replicas == 0
 		})
+	}
+}
+
+// The range is on its way from node 1, which has no room to take it back. So node 2 cannot be
+// drained, although a new leader finds the range on three other nodes.
+func TestADrainJustAfterAFailoverCountsOneEndOfAMove(t *testing.T) {
+	const cluster = "cluster --nodes 3 --racks 3 --ranges 1 --load 0 --uneven 0 --delay 2s"
+	for _, layout := range []string{cluster, plain(cluster)} {
+		for seed := range uint64(10) {
+			w := play(t, seed, layout)
+			w.then(t, `set --paused --target 1,1000
+				add --new-racks 1
+				sicken --node 1 --fill-gb 860
+				run 30s
+				request add-learner --range 1 --from 1 --to 4
+				run 15s
+				coordinator stop
+				run 1s
+				coordinator start`)
+			isAccepted := func() bool {
+				_, err := w.coordinator.planner.CheckDrain(2)
+				return err == nil
+			}
+			if w.runUntil(20*time.Second, isAccepted) {
+				t.Errorf("seed %d of %q: the drain is accepted at %v", seed, layout, w.now)
+			}
+		}
 	}
 }

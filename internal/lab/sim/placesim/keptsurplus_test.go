@@ -21,3 +21,15 @@ func TestARangeKeepsItsCountWhileDeletionsAreHeld(t *testing.T) {
 		t.Errorf("once the operator has agreed, the range has %d replicas", len(r.replicas))
 	}
 }
+
+// A range that keeps five replicas needs a sixth node for a drain, whatever its rule says.
+func TestADrainNeedsRoomForTheReplicasThatHeldDeletionsKeep(t *testing.T) {
+	w := play(t, 1, "cluster --nodes 5 --racks 5 --ranges 4 --uneven 0 --load 0\nrun 10s")
+	w.then(t, "rule --replicas 5\nrun 5m\nset --keeps-surplus\nrule --replicas 3\nrun 1m")
+	w.expectDrainRefused(t, 1, "meridian resume --deletions")
+	w.then(t, "add --new-racks 1\nrun 10s\ndrain --node 1\nrun 5m")
+	if w.nodes[0].replicas > 0 || w.nodes[5].replicas != 4 {
+		t.Errorf("the drained node has %d replicas, and the spare %d",
+			w.nodes[0].replicas, w.nodes[5].replicas)
+	}
+}

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // An operator gives orders amid faults. No step goes against one, and the counts stay true. Every
@@ -32,7 +30,6 @@ func TestRandomOrders(t *testing.T) {
 }
 
 func TestADrainEndsThoughItsRangesAreLedFromOneEndOfACutLink(t *testing.T) {
-	knownbug.Expect(t, "drain-stalls-at-end-of-cut-link", "not drained")
 	const seed = 5099
 	if misses := play(t, seed, randomOrders(seed)).Report().Misses; len(misses) > 0 {
 		t.Fatal(misses)
