@@ -56,9 +56,6 @@ func (c Caller) String() string {
 // AuthType lets gRPC carry a Caller as a connection's credentials.AuthInfo.
 func (Caller) AuthType() string { return "meridian" }
 
-// Who returns c, so that CallerFrom also finds a Caller that is embedded in other credentials.
-func (c Caller) Who() Caller { return c }
-
 // Owner is the identity by which capacity is shared out: a certificate's role and name or, without
 // TLS, the caller's host.
 type Owner struct {
@@ -126,22 +123,10 @@ func CallerOf(conn net.Conn) Caller {
 	return holderOf(certs[0])
 }
 
-type callerKey struct{}
-
 // WithCaller returns a context in which CallerFrom finds c.
 func WithCaller(ctx context.Context, c Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, c)
+	return WithCredential(ctx, Credential{Caller: c})
 }
 
 // CallerFrom returns who made the gRPC call or HTTP request that ctx belongs to.
-func CallerFrom(ctx context.Context) Caller {
-	if c, ok := ctx.Value(callerKey{}).(Caller); ok {
-		return c
-	}
-	if p, ok := peer.FromContext(ctx); ok {
-		if info, ok := p.AuthInfo.(interface{ Who() Caller }); ok {
-			return info.Who()
-		}
-	}
-	return Caller{}
-}
+func CallerFrom(ctx context.Context) Caller { return CredentialFrom(ctx).Caller }

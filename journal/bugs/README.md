@@ -470,6 +470,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Certificates and revocation
 
+- [empty-member-forwards-revoked-admin](empty-member-forwards-revoked-admin.md): the leader acted for a revoked admin, through a member with an empty disk.
 - [authority-lost-in-power-cut](authority-lost-in-power-cut.md): a power cut after `cert ca` lost the authority's key.
 - [cert-issue-overwrites-other-role](cert-issue-overwrites-other-role.md): `cert issue` destroyed another role's key without asking.
 - [cert-issue-race](cert-issue-race.md): two runs of `cert issue` left a key and a certificate that did not match.

@@ -50,6 +50,7 @@ func New(member *member.Member, placement *placement.Service, dialer port.Dialer
 	dialer.Expect = []trust.Role{trust.Member}
 	s := &Server{member: member, placement: placement, dialer: dialer, peers: dialer.HTTP()}
 	s.router = router.New(member, placement, s.peers)
+	s.router.Identity = dialer.Identity
 	s.health = health.NewChecker(member, dialer, s.peers, s.keptFromRelays)
 	s.history = s.newHistory()
 	return s

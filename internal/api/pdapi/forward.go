@@ -204,8 +204,8 @@ func hopsFrom(ctx context.Context) int {
 func (f *Forwarder) onward(
 	ctx context.Context, addr string,
 ) (_ *grpc.ClientConn, _ context.Context, done func(), _ error) {
-	caller := trust.CallerFrom(ctx)
-	number, done := f.choice.choose(caller)
+	caller := trust.CredentialFrom(ctx)
+	number, done := f.choice.choose(caller.Caller)
 	conn, err := f.conn(addr, number)
 	ctx = metadata.AppendToOutgoingContext(ctx,
 		hopsKey, strconv.Itoa(hopsFrom(ctx)+1), clusterKey, f.clusterText())

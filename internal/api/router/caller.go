@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -12,8 +13,12 @@ import (
 // log.
 const onBehalfHeader = "Meridian-On-Behalf-Of"
 
+// serialHeader holds that caller's trust.Credential.Serial.
+const serialHeader = "Meridian-Caller-Serial"
+
 func setOriginalCaller(asked, forwarded *http.Request) {
-	caller := CallerOf(asked)
+	caller := trust.CredentialFrom(asked.Context())
+	forwarded.Header.Set(serialHeader, string(caller.Serial))
 	forwarded.Header.Set(onBehalfHeader, string(caller.Role)+";"+asked.RemoteAddr+";"+caller.Name)
 }
 
@@ -34,4 +39,18 @@ func originalCaller(r *http.Request) (caller trust.Caller, addr string, forwarde
 func CallerOf(r *http.Request) trust.Caller {
 	caller, _, _ := originalCaller(r)
 	return caller
+}
+
+// checkCaller fails unless the caller has one of the roles, and is not known to be revoked. Unless
+// it has come through another member, its own connection has seen to the second.
+func (rt *Router) checkCaller(r *http.Request, roles []trust.Role) error {
+	caller, _, forwarded := originalCaller(r)
+	if !caller.Is(roles...) {
+		return fmt.Errorf("%s may not do this: use a certificate with the role %s", caller, roles[0])
+	}
+	if !forwarded {
+		return nil
+	}
+	serial := trust.Revocation(r.Header.Get(serialHeader))
+	return rt.Identity.CheckForwarded(trust.Credential{Caller: caller, Serial: serial})
 }

@@ -27,6 +27,8 @@ var (
 type Router struct {
 	// Gate, if set, admits the reads that only the leader can answer. Actions never wait.
 	Gate *workgate.Gate
+	// Identity knows the revocations. It is nil without TLS.
+	Identity *trust.Identity
 
 	member    *member.Member
 	placement *placement.Service
@@ -59,9 +61,8 @@ func (rt *Router) Guard(route Route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Frame-Options", "DENY")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if caller := CallerOf(r); !caller.Is(route.roles...) {
-			err := httpjson.Errorf(http.StatusForbidden,
-				"%s may not do this: use a certificate with the role %s", caller, route.roles[0])
+		if why := rt.checkCaller(r, route.roles); why != nil {
+			err := httpjson.Errorf(http.StatusForbidden, "%v", why)
 			actionOf(r).Denied(err)
 			httpjson.WriteError(w, err)
 			return

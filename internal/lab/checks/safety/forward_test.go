@@ -53,7 +53,8 @@ func TestAFollowerPassesCallsOnWithTheCallersNameAndRights(t *testing.T) {
 	labtest.Must(t, beat(ctx, guestPD(t, newcomer, leader), id.Id))
 
 	// Only a member is believed when it says for whom it speaks.
-	forged := port.OnBehalfOf(ctx, trust.Caller{Role: trust.Store, Name: "newcomer"})
+	forged := port.OnBehalfOf(ctx,
+		trust.Credential{Caller: trust.Caller{Role: trust.Store, Name: "newcomer"}})
 	for _, role := range []trust.Role{trust.Relay, trust.Gateway, trust.Store} {
 		thief := guest(t, c, role, "thief")
 		for _, at := range []*cluster.Node{leader, follower, c.Relays[0]} {
