@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // These storms put a member back by just over 2 s, in the ways that come nearest to hiding that.
@@ -18,6 +19,8 @@ const (
 	messagesAreLateByTheRollback
 	clockIsSetInSteps
 	corners
+	// clockCatchesUp takes steps that are too small to be taken for pauses.
+	clockCatchesUp
 )
 
 // newCornerStorm runs a seed up to its snapshot.
@@ -38,11 +41,14 @@ func newCornerStorm(seed uint64, trace io.Writer) *flipStorm {
 }
 
 func runCornerStorm(seed uint64, trace io.Writer) []string {
+	return runCorner(corner(seed)%corners, seed, trace)
+}
+
+func runCorner(kind corner, seed uint64, trace io.Writer) []string {
 	s := newCornerStorm(seed, trace)
 	victim := s.victim
 	snapshot := newCornerStorm(seed, nil).victim
 	age := 2001*time.Millisecond + s.belowOneOf(1, 50, 500)
-	kind := corner(seed) % corners
 	if kind == messagesAreLateByTheRollback {
 		s.repeatMessagesToVictim(age)
 	}
@@ -67,8 +73,11 @@ func runCornerStorm(seed uint64, trace io.Writer) []string {
 		s.Run(s.belowOneOf(1, 20, 300))
 		victim.Kill()
 		victim.Start()
-	case clockIsSetInSteps:
+	case clockIsSetInSteps, clockCatchesUp:
 		steps := 2 + s.draws.IntN(3)
+		if kind == clockCatchesUp {
+			steps = 12 + s.draws.IntN(200)
+		}
 		for range steps {
 			victim.setForward(age / time.Duration(steps))
 		}
@@ -105,3 +114,10 @@ func (m *Member) setForward(by time.Duration) {
 }
 
 func TestCornerStorms(t *testing.T) { eachSeed(t, *seeds/10, runCornerStorm) }
+
+func TestAClockThatCatchesUpInSmallStepsHidesNoRollback(t *testing.T) {
+	knownbug.Expect(t, "catching-up-clock-hides-rollback", "rerun with")
+	eachSeed(t, 200, func(seed uint64, trace io.Writer) []string {
+		return runCorner(clockCatchesUp, seed, trace)
+	})
+}
