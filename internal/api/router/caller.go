@@ -46,7 +46,8 @@ func CallerOf(r *http.Request) trust.Caller {
 func (rt *Router) checkCaller(r *http.Request, roles []trust.Role) error {
 	caller, _, forwarded := originalCaller(r)
 	if !caller.Is(roles...) {
-		return fmt.Errorf("%s may not do this: use a certificate with the role %s", caller, roles[0])
+		return fmt.Errorf("%s may not do this: use a certificate with the role %s",
+			caller, roles[0])
 	}
 	if !forwarded {
 		return nil

@@ -63,7 +63,9 @@ func TestTheLeaderRefusesARevokedCallerThatAMemberForwards(t *testing.T) {
 		if name == "by-issuer-and-serial" {
 			order.Issuer = revoked.IssuerTag(cert.RawIssuer)
 		}
-		labtest.Await(t, func() error { return operator.Post(t.Context(), "/api/revoke", order, nil) })
+		labtest.Await(t, func() error {
+			return operator.Post(t.Context(), "/api/revoke", order, nil)
+		})
 		for _, err := range []error{overGRPC(caller), overHTTP(caller)} {
 			if !strings.Contains(fmt.Sprint(err), trust.ErrRevoked.Error()) {
 				t.Errorf("the admin that is revoked %s got %v", name, err)
