@@ -110,4 +110,5 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | A group that had grown since its backup did not form. | Fixed. | [entry](bugs/restore-of-older-group-never-forms.md) |
 | `restore` found its directory locked only after the keepers had promised. | Fixed. | [entry](bugs/restore-locks-directory-late.md) |
 | A rebuild at level 1, after a restore had undone finalizing. | Shown, and fixed. | [entry](bugs/rebuild-overlooks-forgotten-notaries.md) |
-| False sentences and misleading messages about recoveries. | Fixed, except that `gc hold` accepts a collected snapshot after a restore. | [entry](bugs/operators-told-what-is-not-so.md) |
+| False sentences and misleading messages about recoveries. | Fixed. | [entry](bugs/operators-told-what-is-not-so.md) |
+| After a restore, `gc hold` accepted a collected snapshot. | Reproduced, and fixed where the latest roll is found. | [entry](bugs/hold-of-collected-snapshot.md) |

@@ -27,11 +27,7 @@ func isDecidedWhole(key string) bool {
 }
 
 // decisionsDigest needs the state's nodes to have been read.
-func (r *RollReader) decisionsDigest(state leadership.State) (string, error) {
-	var points safePoints
-	if err := decodeRecord(state.Records, safePointsKey, &points); err != nil {
-		return "", err
-	}
+func (r *RollReader) decisionsDigest(state leadership.State, points safePoints) (string, error) {
 	var collection gcRecord
 	if err := decodeRecord(state.Records, gcKey, &collection); err != nil {
 		return "", err

@@ -65,3 +65,22 @@ func TestAHoldOrALifetimeIsConfirmedOnlyOnceTheRollHasIt(t *testing.T) {
 			err, holdErr)
 	}
 }
+
+func TestNodesCollectOnlyAtASafePointThatTheRollHas(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	s.membersKeepUp.Store(true)
+	s.keepersAreAway.Store(true)
+	point, err := s.leader.RaiseSafePoint(s.ctx, uint64(s.now()))
+	labtest.Must(t, err)
+	if told, _ := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1}); told.Searching != 0 {
+		t.Errorf("a collection begins that a restore would not know of: %+v", told)
+	}
+	s.keepersAreAway.Store(false)
+	told, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1})
+	if err != nil || told.Searching != point {
+		t.Errorf("no collection begins once the keepers are back: %+v (%v)", told, err)
+	}
+}

@@ -227,7 +227,12 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		c.Digest = roll.DigestOf(c.Records)
 	}
 	c.ExclusionsDigest = exclusionsDigest(c)
-	decisions, err := r.decisionsDigest(state)
+	var points safePoints
+	if err := decodeRecord(state.Records, safePointsKey, &points); err != nil {
+		return c, err
+	}
+	c.SafePoint = points.Collected
+	decisions, err := r.decisionsDigest(state, points)
 	if err != nil {
 		return c, err
 	}

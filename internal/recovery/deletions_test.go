@@ -69,3 +69,24 @@ func TestARestoreHoldsDeletionsIfTheKeepersCannotTell(t *testing.T) {
 		t.Errorf("one keeper of three has vouched for the backup (%v)", err)
 	}
 }
+
+func TestARestoreTakesTheSafePointFromTheRoll(t *testing.T) {
+	const key = "placement/safe-points"
+	const later = `"later":{"service":"later","timestamp":7,"deadline_ns":1}`
+	old := backup
+	old.Records = map[string][]byte{
+		key: []byte(`{"collected":2,"holds":{"ended":{"timestamp":3},` + later + `}}`),
+	}
+	k := newKeepers(t)
+	k.roll.SafePoint = 7
+	k.protect(t, nil)
+	p, err := k.Restoration(old, members, now)
+	got := string(p.State.Records[key])
+	if err != nil || got != `{"collected":7,"holds":{`+later+`}}` {
+		t.Errorf("the safe points are %s (%v)", got, err)
+	}
+	contents, err := new(placement.RollReader).Read(p.State)
+	if err != nil || contents.SafePoint != 7 {
+		t.Errorf("the next roll would have the safe point %d (%v)", contents.SafePoint, err)
+	}
+}

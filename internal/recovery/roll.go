@@ -183,6 +183,10 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		if err != nil {
 			return c, err
 		}
+		state.Records, err = placement.WithSafePoint(state.Records, kept.SafePoint)
+		if err != nil {
+			return c, err
+		}
 	}
 	var answered, sound []uint64
 	var ages []time.Duration

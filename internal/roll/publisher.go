@@ -36,8 +36,9 @@ type Contents struct {
 	Digest  string
 	// ExclusionsDigest changes with each rebuild, removal and revocation (putback.go).
 	ExclusionsDigest string
-	// Decisions and Protections are as in Roll.
+	// Decisions, Protections and SafePoint are as in Roll.
 	Decisions, Protections string
+	SafePoint              uint64
 	// RegainedPrefix begins the keys of the Records that change without a decision. A log that has
 	// lost such changes takes them back from the roll.
 	RegainedPrefix string
@@ -285,6 +286,7 @@ func (p *Publisher) draft(
 		Digest:          contents.Digest,
 		Decisions:       contents.Decisions,
 		Protections:     contents.Protections,
+		SafePoint:       contents.SafePoint,
 		Exclusions:      ledger.nextExclusions(contents.ExclusionsDigest, state.Index),
 		SinceID:         last.SinceID,
 		AwaitsWitnesses: contents.AwaitsWitnesses,

@@ -66,6 +66,9 @@ type Roll struct {
 	// Protections is a digest of the rules, the lifetime and the holds. A recovery whose state has
 	// another deletes nothing until an operator agrees. An earlier release leaves it empty.
 	Protections string `json:"protections,omitempty"`
+	// SafePoint is the GC safe point. No storage node is told to collect at one before a settled
+	// roll has it. An earlier release leaves it zero.
+	SafePoint uint64 `json:"safe_point,omitempty"`
 	// Exclusions dates the part of the records that must never be undone.
 	Exclusions Exclusions `json:"exclusions,omitzero"`
 	// SinceID is an ID from when the cluster began to keep a roll. The records know of every

@@ -14,6 +14,6 @@
 
 **Fix.** Each now depends on the fact that tells the cases apart. Sentences of the manual that only described were corrected.
 
-**Cost.** Not mended: after a restore of an older backup, `gc hold` accepts a snapshot that was collected, since the log has lost the safe point. Reads of it fail as too old.
+**Cost.** None is known. That `gc hold` accepted a collected snapshot after a restore has [its own entry](hold-of-collected-snapshot.md).
 
 **Test.** `TestNobodyIsToldToBringBackANodeThatWasGivenUp`, `TestAMemberWithAnEmptyDiskIsNotSaidToWaitForItself`, `TestARepeatedReplacementDoesNotAdviseEmptyingAVoter`, `TestAReplacementNamesTheRestartThatItWaitsFor`, `TestAStatusThatShowsALeaderDoesNotDenyIt`, `TestAnUnfinishedRebuildListsItsKeys` and `TestAnInterruptedRestoreBlamesNobody`.
