@@ -69,13 +69,15 @@ func (c restoreCmd) run(ctx context.Context, m *machine.Machine) error {
 		id.Revoke(revocation.Among(backup.Records)...)
 	}
 	dialer := port.Dialer{Machine: m, Identity: id}
+	orders := c.orders()
+	orders.SharedInBackup = registry.SharedHolder(backup.Records)
 	var answers recovery.Survey
 	var peers leadership.Members
 	survey := func() (recovery.Plan, error) {
 		members := slices.Concat(backup.Members, given).Addrs()
 		nodes := append(registry.NodeAddrs(backup.Records), c.Stores...)
 		dial.AwaitLookups(ctx, slices.Concat(members, nodes))
-		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
+		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, orders)
 		if ctx.Err() != nil {
 			return recovery.Plan{}, ctx.Err() // Those that have not answered yet may be running.
 		}

@@ -9,7 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
@@ -105,28 +106,87 @@ func TestALeaderIsToReadTheRollOfAnIgnoredKeeper(t *testing.T) {
 }
 
 func TestAKeeperWithAnOlderExpiredRollHasAnswered(t *testing.T) {
-	knownbug.Expect(t, "lagging-keeper-blocks-expired-recovery", "the restore is refused")
 	synctest.Test(t, func(t *testing.T) {
 		k := newKeepers(t)
 		older := k.roll
 		older.Version.Serial--
 		k.give(t, "3", k.authority.Identity(trust.Member, "a"), older)
 		time.Sleep(untilExpiry)
-		if _, err := k.Restoration(backup, members, now); err != nil {
-			t.Errorf("the restore is refused: %v", err)
+		if p, err := k.Restoration(backup, members, now); err != nil || !p.IsBounded {
+			t.Errorf("the restore is refused, or has no horizon: %v", err)
 		}
 	})
 }
 
 func TestAnExpiredRollOfOneNameCountsBesideARemovedNode(t *testing.T) {
-	knownbug.Expect(t, "expired-roll-beside-removed-node", "the roll is not believed")
 	synctest.Test(t, func(t *testing.T) {
 		k := newKeepers(t)
 		k.shareOneName(t)
 		k.Nodes["removed"] = nil
 		time.Sleep(untilExpiry)
+		k.SharedInBackup = registry.SharedHolder(k.records)
 		if len(k.keptRolls(backup.Cluster)) == 0 {
 			t.Error("the roll is not believed")
+		}
+	})
+}
+
+func TestALogShowsWhetherASilentNodeMayHaveAnotherName(t *testing.T) {
+	node := func(name string) []byte { return fmt.Appendf(nil, `{"holder":%q}`, name) }
+	for _, c := range []struct {
+		holders    []string
+		isBelieved bool
+	}{
+		{[]string{"all", "all"}, true},
+		{[]string{"all", "all", "another"}, false},
+		{[]string{"another", "another"}, false},
+		{[]string{"all"}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newKeepers(t)
+			k.shareOneName(t)
+			k.Nodes["silent"] = nil
+			survivor := new(leadership.RecoveryInfo)
+			survivor.Log.Base = backup
+			survivor.Log.Base.Records = map[string][]byte{}
+			for i, name := range c.holders {
+				survivor.Log.Base.Records[fmt.Sprint(registry.KeyPrefix, i+1)] = node(name)
+			}
+			k.Members = map[string]*leadership.RecoveryInfo{"a": survivor}
+			time.Sleep(untilExpiry)
+			if got := len(k.keptRolls(backup.Cluster)) > 0; got != c.isBelieved {
+				t.Errorf("with the names %v, it is %v that the roll is believed", c.holders, got)
+			}
+		})
+	}
+}
+
+func TestANodeOfAnotherNameOutweighsTheSharedNameInABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		k.shareOneName(t)
+		k.SharedInBackup = "all"
+		k.Holders["3"] = "newcomer"
+		k.Nodes["3"].Kept = nil
+		time.Sleep(untilExpiry)
+		if len(k.keptRolls(backup.Cluster)) > 0 {
+			t.Error("one name is believed, although another does not show its roll")
+		}
+	})
+}
+
+func TestAnExpiredRollOfAnEarlierGenerationIsNotPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeepers(t)
+		later := k.roll
+		later.Version.Fence.Generation++
+		for _, addr := range []string{"1", "2"} {
+			k.give(t, addr, k.authority.Identity(trust.Member, "a"), later)
+		}
+		time.Sleep(untilExpiry)
+		_, err := k.Restoration(backup, members, now)
+		if _, isRefused := errors.AsType[*MayStillRunError](err); !isRefused {
+			t.Errorf("no leader would read the revocations of that roll: %v", err)
 		}
 	})
 }

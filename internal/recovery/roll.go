@@ -45,9 +45,7 @@ func (s Survey) keptRolls(cluster uint64) map[string]keptRoll {
 		if n == nil || n.Cluster != cluster || n.Kept == nil || n.Kept.Signed == nil {
 			continue
 		}
-		r, err := pdext.OpenRollEvenIfExpired(s.identity, n.Kept.Signed)
-		if err == nil && r.Cluster == cluster && !s.revoked.covers(signerOf(n.Kept.Signed)) &&
-			r.Digest == roll.DigestOf(n.Kept.Records) {
+		if r, isSound := s.openEvenIfExpired(cluster, *n.Kept); isSound {
 			rolls[addr] = keptRoll{r, n.Kept.Records}
 			if _, err := pdext.OpenRoll(s.identity, n.Kept.Signed); err != nil {
 				text := string(r.Statement())
@@ -56,7 +54,7 @@ func (s Survey) keptRolls(cluster uint64) map[string]keptRoll {
 		}
 	}
 	for _, addrs := range expired {
-		if !s.areBorneOut(addrs) {
+		if !s.areBorneOut(cluster, addrs) {
 			for _, addr := range addrs {
 				delete(rolls, addr)
 			}
@@ -65,12 +63,48 @@ func (s Survey) keptRolls(cluster uint64) map[string]keptRoll {
 	return rolls
 }
 
+// openEvenIfExpired returns false if a roll has any fault but its signer's expiry.
+func (s Survey) openEvenIfExpired(cluster uint64, kept pdext.KeptRoll) (roll.Roll, bool) {
+	r, err := pdext.OpenRollEvenIfExpired(s.identity, kept.Signed)
+	return r, err == nil && r.Cluster == cluster && !s.revoked.covers(signerOf(kept.Signed)) &&
+		r.Digest == roll.DigestOf(kept.Records)
+}
+
 // areBorneOut says whether the nodes at these addresses have two names, or the name under which
-// every node has answered.
-func (s Survey) areBorneOut(addrs []string) bool {
-	isAnother := func(addr string) bool { return s.Holders[addr] != s.Holders[addrs[0]] }
+// every node has answered. A silent node counts as having another name, unless the nodes are known
+// to share this one.
+func (s Survey) areBorneOut(cluster uint64, addrs []string) bool {
+	name := s.Holders[addrs[0]]
+	isShared := s.isSharedName(cluster, name)
+	isAnother := func(addr string) bool {
+		return s.Holders[addr] != name && (s.Nodes[addr] != nil || !isShared)
+	}
 	return slices.ContainsFunc(addrs, isAnother) ||
 		!slices.ContainsFunc(slices.Collect(maps.Keys(s.Nodes)), isAnother)
+}
+
+// isSharedName says whether the backup, or each of the members' logs, has all storage nodes under
+// this name. The roll cannot show that, since it may be forged.
+func (s Survey) isSharedName(cluster uint64, name string) bool {
+	isShared := s.SharedInBackup == name
+	for _, m := range s.Members {
+		if m != nil && m.Log.Base.Cluster == cluster {
+			isShared = registry.SharedHolder(m.Log.Last().Records) == name
+			if !isShared {
+				return false
+			}
+		}
+	}
+	return isShared
+}
+
+// showsNothingAfter says whether a keeper's roll, whose signer may have expired, is no later than a
+// true one of the same generation. The keeper then claims no more than one that has stored no roll.
+// An earlier generation's roll is another matter, since it may have revocations that were lost.
+func (s Survey) showsNothingAfter(known roll.Roll, kept pdext.KeptRoll) bool {
+	r, isSound := s.openEvenIfExpired(known.Cluster, kept)
+	return isSound && r.Version.Fence.Generation == known.Version.Fence.Generation &&
+		!known.Version.Before(r.Version)
 }
 
 // signerOf returns nil without TLS.
@@ -202,6 +236,9 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept = *n.Kept
 		}
 		r, isTrue := rolls[addr]
+		if !isTrue && len(rolls) > 0 && s.showsNothingAfter(c.newest, kept) {
+			kept.Signed = nil
+		}
 		isImpostor := !s.isNodeOf(*state, addr)
 		if isImpostor || (kept.Signed != nil && !isTrue) {
 			if !isImpostor {

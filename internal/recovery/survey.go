@@ -77,6 +77,8 @@ type Orders struct {
 	// DiskLost are storage nodes whose disks the operator gives up, with any rebuild that only they
 	// know of. They count as switched off too.
 	DiskLost []rangemap.NodeID
+	// SharedInBackup is the registry.SharedHolder of the backup that is to be restored.
+	SharedInBackup string
 	// Unattended says that there is no operator, so that a plan must lose nothing.
 	Unattended bool
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A recovery judges an expired signer as of its expiry, if nodes of two names show the same roll, or if every node answers under one name. That keeps the horizon too. Ignored keepers are listed as unread. Believing any expired signer was rejected: a discarded member's key and one store certificate could then forge a roll.
 
-**Cost.** Two stolen names that are both ignored can bear each other out to the new leader until one is revoked. If all nodes have one name and one is silent, the roll is not believed, and `status` only lists its revocations for the operator to repeat.
+**Cost.** Two stolen names that are both ignored can bear each other out to the new leader until one is revoked. A [lagging keeper](lagging-keeper-blocks-expired-recovery.md) and a [silent node that shares its name](expired-roll-beside-removed-node.md) needed fixes of their own.
 
 **Test.** `internal/recovery/expired_test.go`.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -45,6 +46,23 @@ func NodeAddrs(records map[string][]byte) (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// SharedHolder returns the certificate name under which a log's records have all storage nodes that
+// are not gone. It is empty if their names differ, or if there are not two to share one.
+func SharedHolder(records map[string][]byte) string {
+	var holders []string
+	for key := range records {
+		var record Record
+		if strings.HasPrefix(key, KeyPrefix) && DecodeRecord(records, key, &record) == nil &&
+			!record.Gone() {
+			holders = append(holders, record.Holder)
+		}
+	}
+	if len(holders) < 2 || len(slices.Compact(holders)) > 1 {
+		return ""
+	}
+	return holders[0]
 }
 
 // HasNode says whether a log's records know a storage node.
