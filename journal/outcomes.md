@@ -54,11 +54,11 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KT17 | Tests skipped themselves after an election, without privileges, or on few cores. | Fixed earlier; skipped subtests are now printed too. | `TestASkipIsGivenWithItsReason`. In CI a lack of privileges fails, and mutants run by name. |
 | KT18 | One test never reaches its safeguard, and many mutants counted any failure. | The mutants were fixed earlier; the test has a successor. | `TestCopyDoesNotGiveARolledBackNodeItsOldVote` ([the audit](regression-tests.md)) |
 | KB3 | `range move` removed the wrong replica if the leading member died mid-move. | Fixed. | `TestASuccessorWithoutAHandoffDropsTheNamedReplica`; [the entry](bugs/failover-forgets-named-leaver.md) |
-| KB9 | A stolen `store` certificate can take keys without a route. | Not tried. | [The threat model](../docs/threat-model.md) |
-| KB10 | That thief can halt collection, hide locks, or fill the copy slots. | Not tried. | [The threat model](../docs/threat-model.md) |
-| KB11 | It can leave 62,500 replicas on a node. | Not tried. | [split-flood](bugs/split-flood.md) |
+| KB9 | A stolen `store` certificate can take keys without a route. | Stays. `TestAFalseRouteDestroysNothingAndCanBePurged` gets such a route in, and `TestUnderTLSACopyNeedsRoutesThatNameBothEnds` such a copy. To refuse the copy [left an honest range unserved](bugs/unordered-copy.md). | [The threat model](../docs/threat-model.md) |
+| KB10 | That thief can halt collection, hide locks, or fill the copy slots. | Stays, and no fix was tried. In unit tests, one replica's word cleared keys of which another had reported a lock, and one sender took all eight slots. A halted search now keeps only keys and timestamps (KL21). Real processes were not tried. | [The threat model](../docs/threat-model.md) |
+| KB11 | It can leave 62,500 replicas on a node. | Stays. In a unit test, the allowance gave one name 62,499 in a day. Their memory was not measured. | [split-flood](bugs/split-flood.md) |
 | KB12 | Two locks that name each other stop all collection. | Reproduced in a unit test, and fixed. The forced handovers of KB12 were not examined. | [circle-of-locks-stops-gc](bugs/circle-of-locks-stops-gc.md) |
-| KB13 | Two stolen `store` certificates can delete a last copy. | Not tried. | [The threat model](../docs/threat-model.md) |
+| KB13 | Two stolen `store` certificates can delete a last copy. | Stays, by design. On nodes in one process, two names' word had a replica with no partner left destroyed, and one name's did not. | [The threat model](../docs/threat-model.md) |
 | KB30 | `status` called timestamps unavailable while they flowed. | Fixed. | [unavailable-while-flowing](bugs/unavailable-while-flowing.md) |
 | KB31 | `status` said HEALTHY while a range had a voter too many. | Fixed. | `TestASurplusIsShownAndExplainedAmidARequestedMove`, `TestRandomOrders`; [the entry](bugs/healthy-with-extra-voter.md) |
 | KB32 | Under overload, timestamps lagged the clock by over 5 s. | Not tried. | [The run](runs/promise-check-of-routes-and-zones.md) |
@@ -95,6 +95,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | A storage node that was paused while all members were replaced does not find the new ones. | Open, with a marked test. | [frozen-node-misses-new-members](bugs/frozen-node-misses-new-members.md) |
 | Among over 15 nodes, a restore never asks a newer keeper. | Reproduced, and fixed. | [newer-keeper-never-asked](bugs/newer-keeper-never-asked.md) |
 | `takeMissed` drops claims beyond 30 keepers. | Reproduced in a unit test, and fixed. | [newer-keeper-never-asked](bugs/newer-keeper-never-asked.md) |
+| After a restore, a copy of a node that the backup has as stopped might evict that node. | Not reproduced, in one more run on real processes, with the node's own calls to the members cut. The copy waited, and then joined empty. No read was stale. | None |
 | An interrupted `restore` advises naming running nodes. | Reproduced, and fixed. | [interrupted-restore-blames-running-nodes](bugs/interrupted-restore-blames-running-nodes.md) |
 | A restore revives a silence that had ended. | Reproduced, and fixed. | [restore-revives-silence](bugs/restore-revives-silence.md) |
 | `DB.GC` ends live transactions before it learns of a hold, or that its certificate is refused. | Fixed. | [gc-commands-unguarded](bugs/gc-commands-unguarded.md) |
