@@ -117,6 +117,8 @@ func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 			"TestBesideASilentZoneNodesAreDrained", "lost its share"},
 		{"maintenance keeps its place", "leaver.go", "keepsPlace := p.isExcused(r, voter) ||",
 			"keepsPlace := false ||", "TestADrainGoesOnBesideMaintenance", "against maintenance"},
+		{"apart from an absent replica", "target.go", "v.staying = v.others", "",
+			"TestADrainKeepsApartFromAReplica", "a second replica in the rack"},
 		{"a zone that has just gone", "leaver.go", "n.overdue && p.wentWithZone(n)",
 			"n.overdue && false", "TestADrainJustAfterAZoneIsLost", "the zone lost"},
 		{"heat in an outage", "zone.go", "t == nil || !t.need.hold.Cause.keepsPlace()", "true",

@@ -68,6 +68,30 @@ func TestADrainGoesOnBesideMaintenance(t *testing.T) {
 	}
 }
 
+// Node 4 is in the silent node's rack. It is the emptier of the two spares, but that node is
+// expected back.
+func TestADrainKeepsApartFromAReplicaThatIsAway(t *testing.T) {
+	w := play(t, 1, `cluster --nodes 3 --racks 3 --ranges 1 --load 0 --uneven 0
+		set --paused
+		add --nodes 1
+		add --new-racks 1
+		sicken --node 5 --fill-gb 100
+		run 10s
+		maintenance --node 1
+		kill --node 1
+		run 1m
+		drain --node 2
+		set
+		run 5m`)
+	r := w.ranges[0]
+	if r.on(w.nodes[3]) != nil {
+		t.Fatal("the drain has put a second replica in the rack of the one that is away")
+	}
+	if r.on(w.nodes[1]) != nil || r.on(w.nodes[4]) == nil {
+		t.Error("the drain has not ended")
+	}
+}
+
 // besideALargeZone has zones of 2, 2 and 5 nodes.
 func besideALargeZone(t *testing.T) *World {
 	w := play(t, 1, sixInThreeZones)
