@@ -346,6 +346,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [compressed-move](compressed-move.md): ranges that compress well are never repaired or drained.
 - [copy-goes-on-to-full-node](copy-goes-on-to-full-node.md): the planner kept a copy going to a node that had filled up.
 - [copy-grants](copy-grants.md): the grants for copies can keep a repair from finishing.
+- [copy-to-excluded-node-gets-vote](copy-to-excluded-node-gets-vote.md): a copy goes on to a node that a new rule excludes.
 - [crash-loop-goes-unnoticed](crash-loop-goes-unnoticed.md): a storage node that crashes every few seconds is given leaders again each time.
 - [cut-and-dead](cut-and-dead.md): a range with one dead node and one that is cut off is never repaired.
 - [dead-replica-unreported](dead-replica-unreported.md): a dead replica on a node that stalls is never reported.
@@ -359,6 +360,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [drain-stalls-at-end-of-cut-link](drain-stalls-at-end-of-cut-link.md): a drain can stall if a hard spread leaves only nodes that a cut link parts.
 - [drain-stalls-beside-large-zone](drain-stalls-beside-large-zone.md): a silent zone that has most of the nodes stops drains in the other zones.
 - [drain-stalls-beside-zone-in-maintenance](drain-stalls-beside-zone-in-maintenance.md): while a zone is off under maintenance, drains in other zones move nothing.
+- [drain-takes-node-that-rule-needs](drain-takes-node-that-rule-needs.md): a drain removes a node that a new rule still needs.
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.
 - [eviction-shortens-maintenance](eviction-shortens-maintenance.md): PD's `evict-leader-scheduler` cut a maintenance to an hour.
@@ -380,8 +382,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [misread-labels](misread-labels.md): labels and lists are silently misread.
 - [move-beside-dead](move-beside-dead.md): a move left a range without a majority while one node was down.
 - [move-drops-node-in-maintenance](move-drops-node-in-maintenance.md): a move in flight deletes the replica of a node that is in maintenance.
+- [move-in-pause-ignores-inner-rule](move-in-pause-ignores-inner-rule.md): in a pause, `range move` copies a rule's keys to a node that it excludes.
 - [move-misreported](move-misreported.md): `range move` and `range split` misjudge how their move ended.
 - [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
+- [named-leaver-breaks-spread](named-leaver-breaks-spread.md): a lowered rule drops the only replica in a zone.
 - [only-replica-gets-no-route](only-replica-gets-no-route.md): a range that has shrunk unseen to one replica keeps its old route.
 - [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
 - [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.

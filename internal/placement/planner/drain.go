@@ -97,6 +97,26 @@ func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
 		return refused("the nodes that may take the replicas which must move "+
 			"lack room for %.3g GB: add nodes first", float64(lacking)/gigabyte)
 	}
+	return p.checkPlacesWithout(leaving)
+}
+
+// checkPlacesWithout refuses to take away a place that a rule needs. The ranges of a new rule may
+// have no replica there yet, and so make no demand.
+func (p *Planner) checkPlacesWithout(leaving []rangemap.NodeID) error {
+	isLeaving := func(n *node) bool { return slices.Contains(leaving, n.ID) }
+	for _, r := range p.rules {
+		isOut := func(n *node) bool {
+			canHoldNothing := n.Totals.Replicas == 0 && p.fullness(n) >= roomyDisk
+			return canHoldNothing || n.losesReplicasUnder(r) || !r.allows(n)
+		}
+		for _, q := range p.quotasAmong(r, slices.DeleteFunc(slices.Clone(p.nodes.all), isOut)) {
+			before := len(r.roomByPlace(q.nodes, usableBytes))
+			after := len(r.roomByPlace(slices.DeleteFunc(q.nodes, isLeaving), usableBytes))
+			if after < min(before, q.replicas) {
+				return r.tooFewPlaces(q.replicas, after, q.where)
+			}
+		}
+	}
 	return nil
 }
 

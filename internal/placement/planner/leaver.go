@@ -17,7 +17,9 @@ func (p *Planner) leaverOf(r *rangemap.Range, m *move) rangemap.NodeID {
 		return p.leastNeededVoter(r, m.From, m.To)
 	}
 	leaver := p.replacedBy(r, m)
-	if copied, ok := r.On(m.To); ok && !copied.Learner && p.spreadNeeds(r, p.node(leaver)) {
+	copied, ok := r.On(m.To)
+	awaitsNoCopy := m.Kind == Remove || (ok && !copied.Learner)
+	if awaitsNoCopy && p.spreadNeeds(r, p.node(leaver)) {
 		return p.leastNeededVoter(r, m.To, 0) // The rule has changed since the copy began.
 	}
 	return leaver

@@ -67,8 +67,9 @@ type quota struct {
 }
 
 // quotasOf returns one quota for each zone that a rule counts, or else one for the whole rule.
-func (p *Planner) quotasOf(r *rule) (quotas []quota) {
-	eligible := p.eligibleNodes(r, nil)
+func (p *Planner) quotasOf(r *rule) []quota { return p.quotasAmong(r, p.eligibleNodes(r, nil)) }
+
+func (p *Planner) quotasAmong(r *rule, eligible []*node) (quotas []quota) {
 	if len(r.Zones) == 0 {
 		return []quota{{replicas: r.Replicas, nodes: eligible}}
 	}

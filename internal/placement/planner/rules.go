@@ -194,6 +194,16 @@ func (s ruleSet) span(key []byte) (_ *rule, end []byte) {
 	return overrides[i], overrides[i].End
 }
 
+// allowFor says whether a node may hold all keys of a range. Until it has been split, a range may
+// be under several rules.
+func (s ruleSet) allowFor(r *rangemap.Range, n *node) bool {
+	rule, end := s.span(r.Start)
+	for rule.allows(n) && straddles(r, end) {
+		rule, end = s.span(end)
+	}
+	return rule.allows(n)
+}
+
 // allows says whether a node may hold a replica under this rule. Every hard constraint on a single
 // node belongs here. A rule with a Spread needs the node to have a label for that level.
 func (r *rule) allows(n *node) bool {

@@ -13,7 +13,7 @@ import (
 //suite:long
 func TestRandomOrders(t *testing.T) {
 	// Each of these once found a bug.
-	all := []uint64{19, 115, 244, 257, 281, 397, 400, 551, 581}
+	all := []uint64{19, 115, 244, 257, 281, 397, 400, 551, 581, 91276}
 	for i := range uint64(*seeds) {
 		all = append(all, *firstSeed+i)
 	}
