@@ -56,6 +56,25 @@ func (l *Leader) OnceProtected(ctx context.Context, outcome error) error {
 	return AfterCommit(l.AwaitRoll(ctx))
 }
 
+// ProtectionsShown returns the outcome of reading the rules, the lifetime or the holds. A success
+// waits as OnceProtected does, but only if they have changed since the last settled roll, so that
+// they can usually be read while the keepers are away.
+func (l *Leader) ProtectionsShown(ctx context.Context, outcome error) error {
+	ledger, hasRoll := roll.LedgerIn(l.record(roll.LedgerKey))
+	if outcome != nil || !hasRoll {
+		return outcome
+	}
+	records := map[string][]byte{}
+	for _, key := range []string{policyKey, gcKey, safePointsKey, deletionsHeldKey} {
+		maps.Copy(records, l.record(key))
+	}
+	digest, err := ProtectionsDigest(records)
+	if err != nil || digest == ledger.SettledProtections() {
+		return err
+	}
+	return l.AwaitRoll(ctx)
+}
+
 // WithDeletionsHeld returns a copy of the records for a generation that must wait so.
 func WithDeletionsHeld(records map[string][]byte) map[string][]byte {
 	changed := map[string][]byte{deletionsHeldKey: []byte("true")}

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 func TestNothingIsDeletedUntilAnOperatorAgrees(t *testing.T) {
@@ -83,4 +85,27 @@ func TestNodesCollectOnlyAtASafePointThatTheRollHas(t *testing.T) {
 	if err != nil || told.Searching != point {
 		t.Errorf("no collection begins once the keepers are back: %+v (%v)", told, err)
 	}
+}
+
+func TestAHoldIsShownOnlyOnceASettledRollKnowsOfIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	digest, err := placement.ProtectionsDigest(s.Records(""))
+	labtest.Must(t, err)
+	ledger, _ := json.Marshal(roll.Ledger{FormerProtections: digest})
+	labtest.Must(t, s.members[0].Term().Commit(s.ctx, map[string][]byte{roll.LedgerKey: ledger}))
+	s.membersKeepUp.Store(true)
+	s.keepersAreAway.Store(true)
+	if err := s.leader.ProtectionsShown(s.ctx, nil); err != nil {
+		t.Errorf("what is saved cannot be read while the keepers are away: %v", err)
+	}
+	_, holdErr := s.leader.SetServiceSafePoint(s.ctx, "backup", uint64(s.now()), 3600)
+	s.failOver(0, 1)
+	if holdErr == nil || s.leader.ProtectionsShown(s.ctx, nil) == nil {
+		t.Errorf("a hold is shown that a restore could lose unnoticed (%v)", holdErr)
+	}
+	s.keepersAreAway.Store(false)
+	labtest.Must(t, s.leader.ProtectionsShown(s.ctx, nil))
 }

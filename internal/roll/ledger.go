@@ -20,6 +20,8 @@ type Ledger struct {
 	// IsInherited says that the generation has yet to settle a roll. The recovery could not tell
 	// whether the one that it found was settled, so both of that one's lists stay until then.
 	IsInherited bool `json:"is_inherited,omitempty"`
+	// FormerProtections are those of the last roll that was settled before Latest, if known.
+	FormerProtections string `json:"former_protections,omitempty"`
 }
 
 // LedgerIn returns the zero Ledger and false if the log has none.
@@ -49,6 +51,15 @@ func (l Ledger) settledKeepers() []uint64 {
 	return l.Latest.Former
 }
 
+// SettledProtections are those of the last roll that was settled. They are empty if that is not
+// known, as after a recovery or under an earlier release.
+func (l Ledger) SettledProtections() string {
+	if l.IsSettled {
+		return l.Latest.Protections
+	}
+	return l.FormerProtections
+}
+
 // Quorums returns those of the last settled roll's keepers, and of the latest roll's.
 func (l Ledger) Quorums() []outage.Quorum {
 	return []outage.Quorum{l.Latest.quorum(l.settledKeepers()), l.Latest.quorum(l.Latest.Keepers)}
@@ -65,8 +76,11 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 	if !slices.Equal(horizon.Voters, horizonOf(next).Voters) {
 		horizon.Voters = nil // Until this roll is settled, a recovery may go by either list.
 	}
+	published := Ledger{
+		Latest: next, IsInherited: l.IsInherited, FormerProtections: l.SettledProtections(),
+	}
 	return map[string][]byte{
-		LedgerKey:             encode(Ledger{Latest: next, IsInherited: l.IsInherited}),
+		LedgerKey:             encode(published),
 		leadership.HorizonKey: encode(horizon),
 	}
 }

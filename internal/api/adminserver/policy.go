@@ -68,6 +68,14 @@ func protecting(do router.LeaderAnswer) router.LeaderAnswer {
 	}
 }
 
+// onceSaved is for a handler that shows the rules, the lifetime or the holds.
+func onceSaved(show router.LeaderAnswer) router.LeaderAnswer {
+	return func(r *http.Request, leader *placement.Leader) (any, error) {
+		answer, err := show(r, leader)
+		return answer, leader.ProtectionsShown(r.Context(), err)
+	}
+}
+
 func pauseOf(p planner.Policy) map[string]bool { return map[string]bool{"paused": p.Paused} }
 
 func rulesOf(p planner.Policy) (rules []admin.Rule) {

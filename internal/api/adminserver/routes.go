@@ -91,7 +91,7 @@ func (s *Server) routes() []router.Route {
 		route("POST /api/ranges/{id}/cancel", admins, withPlacement(cancelMove)),
 
 		// The placement policy.
-		route("GET /api/rules", readers, withPlacement(query.FromPolicy(rulesOf))),
+		route("GET /api/rules", readers, withPlacement(onceSaved(query.FromPolicy(rulesOf)))),
 		route("POST /api/rules", admins, withPlacement(protecting(changing(putRule, rulesOf)))),
 		route("POST /api/rules/remove", admins,
 			withPlacement(protecting(changing(removeRule, rulesOf)))),
@@ -102,7 +102,7 @@ func (s *Server) routes() []router.Route {
 		route("POST /api/resume/deletions", admins, withPlacement(resumeDeletions)),
 
 		// Garbage collection.
-		route("GET /api/gc", readers, withPlacement(describeGC)),
+		route("GET /api/gc", readers, withPlacement(onceSaved(describeGC))),
 		route("POST /api/gc", admins, withPlacement(changeGC)),
 		route("POST /api/gc/hold", admins, withPlacement(s.holdGC)),
 		route("POST /api/gc/release", admins, withPlacement(releaseGC)),
