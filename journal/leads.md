@@ -251,7 +251,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - Storms of lookups, a fleet's start and a storm of connections [have open questions](run-queues.md#what-is-still-open).
 - Fifteen members on one core did not keep a leader under a light load. Each [gets a quarter of the time that it needs](run-queues.md#what-is-still-open).
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
-- `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
+- `TestASuddenQueueAtAPacingFrontendIsNotFed` still [fails with 2 seeds of 150](bugs/queue-taken-for-silence.md), and with none in release 0.1.1.
 - No storm of rollbacks changes the members.
 - At one commit, a strained seed of the storage simulator used up its 2 GiB. It was making progress.
 - By reading, a victim of a rollback whose monotonic clock then gains 0.5 s in [steps of under 0.2 s](runs/second-reading-of-doubt.md#the-corners-tried) could still support a deposed leader.

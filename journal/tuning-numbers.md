@@ -176,4 +176,4 @@ The mean p99 over all 513 periods moved by under 1% each time.
 | `winsToMoveDown`, `failedTrials` | 1% and 5% fewer extra messages, but without each a test fails on one seed of four. They are the best candidates. |
 | `doubleAfter`, `unpaidRetryGap` | No change. They bound retries in overloads that are larger than these fleets make. |
 
-On seed 4, `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with nothing taken out: 27.3 ms against a limit of 25.3. Release 0.1.1 passes there. We did not find which change did that.
+On seed 4, `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with nothing taken out: 27.3 ms against a limit of 25.3. Release 0.1.1 passes there. [The cause](bugs/queue-taken-for-silence.md) was found later.

@@ -103,8 +103,10 @@ type period struct {
 
 // newFleet has three members, of which the first leads. Everything is spread over three zones,
 // which are no distance apart until zoneGap is set.
-func newFleet(t *testing.T, relays int) *fleet {
-	f := &fleet{t: t, random: rand.New(rand.NewPCG(*seed, 0))}
+func newFleet(t *testing.T, relays int) *fleet { return newSeededFleet(t, relays, *seed) }
+
+func newSeededFleet(t *testing.T, relays int, seed uint64) *fleet {
+	f := &fleet{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	f.latency = ms / 10
 	f.jitter = ms / 20
 	for i := range 3 + relays {

@@ -349,13 +349,15 @@ func (g *Gateway[T]) learn(
 	}
 	isEarlyHedge := c.isSilent && sent.at >= c.overtakenAt
 	isHedge := sent.retry && (g.retries > 0 || isEarlyHedge)
+	// If the overtaker paces, the wait was probably a queue, which early hedges would feed.
+	seemsSilent := g.retries > 1 && answer.Interval == 0
 	switch {
 	case from == c.current && useful:
 		c.answeredInTime()
 	case from == c.failedOverFrom && sent.at <= c.failedOverAt:
 		c.failBack()
-	case from != c.current && useful && (isHedge || g.retries > 1):
-		c.isSilent = g.retries > 1
+	case from != c.current && useful && (isHedge || seemsSilent):
+		c.isSilent = seemsSilent
 		c.overtakenAt = now
 		c.overtakenBy(now, from)
 	}

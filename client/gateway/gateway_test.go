@@ -511,21 +511,31 @@ func TestHedgesAreLazyAtSaturationUnlessPacketsAreLost(t *testing.T) {
 // The pacer takes some rounds to drain a queue. Meanwhile gateways must not take the queue for a
 // long path, which would earn them more batches in flight.
 func TestASuddenQueueAtAPacingFrontendIsNotFed(t *testing.T) {
-	onEachNetwork(t, 0, func(t *testing.T, f *fleet) {
-		quiet := f.warmUp(peakPerS)
-		for _, fe := range f.frontends {
-			fe.service = 400 * time.Microsecond
-			fe.capacityPerS = 2300
-		}
-		// One batch from each gateway, all at one frontend, is the longest queue that is fair.
-		oneRound := gateways * 400 * time.Microsecond
-		f.wantAtMost("the stall", f.run(time.Second).worst(), 3*oneRound+quiet.worst())
-		for range 10 {
-			p := f.run(300 * ms)
-			f.wantAtMost("the p99", p.p99(), oneRound+quiet.p99())
-			f.wantBetween("the share of extra messages", p.extra(), 0, maxExtra)
-		}
-	})
+	onEachNetwork(t, 0, func(_ *testing.T, f *fleet) { f.meetSuddenQueue() })
+}
+
+// In these seeds gateways once took the queue for silence, and sent each batch twice.
+func TestASuddenQueueIsNotTakenForSilence(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4, 5, 10} {
+		newSeededFleet(t, 0, seed).meetSuddenQueue()
+	}
+}
+
+func (f *fleet) meetSuddenQueue() {
+	quiet := f.warmUp(peakPerS)
+	for _, fe := range f.frontends {
+		fe.service = 400 * time.Microsecond
+		fe.capacityPerS = 2300
+	}
+	// One batch from each gateway, all at one frontend, is the longest queue that is fair.
+	oneRound := gateways * 400 * time.Microsecond
+	f.wantAtMost("the stall", f.run(time.Second).worst(), 3*oneRound+quiet.worst())
+	for range 10 {
+		p := f.run(300 * ms)
+		f.wantAtMost("the p99", p.p99(), oneRound+quiet.p99())
+		f.wantBetween("the share of extra messages", p.extra(), 0, maxExtra)
+	}
 }
 
 func TestAGatewayWithNoFrontendLeftCallsEveryMemberThatItHasHeardOf(t *testing.T) {

@@ -421,6 +421,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [next-leader-without-dns](next-leader-without-dns.md): while DNS was down, a gateway could not reach a range's next leader.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
+- [queue-taken-for-silence](queue-taken-for-silence.md): gateways take a sudden queue for silence, and feed it.
 - [quiet-gateway-stays-abroad](quiet-gateway-stays-abroad.md): a quiet gateway does not return to its own zone.
 - [racing-relays](racing-relays.md): the relays' probes starve lookups at the leader.
 - [route-memory-exceeded](route-memory-exceeded.md): routes with long bounds take several times the memory that `WithRouteMemory` allows.
