@@ -88,7 +88,12 @@ func (f *fleet) judges(node rangemap.NodeID, verdict func(rangemap.Range) pdext.
 				return
 			}
 			for _, q := range message.CorroborationRequests {
-				session.Answer(node, []pdext.Answer{{Number: q.Number, Verdict: verdict(q.Range)}})
+				answers := []pdext.Answer{{Number: q.Number, Verdict: verdict(q.Range)}}
+				if answers[0].Verdict == pdext.Left { // A real node gives both answers.
+					older := pdext.Answer{Number: q.Number, Verdict: pdext.Unaffected}
+					answers = append(answers, older)
+				}
+				session.Answer(node, answers)
 			}
 		}
 	}()
