@@ -21,6 +21,31 @@ func TestTheCommandMeasuresEverythingOnARealGroup(t *testing.T) {
 	}
 }
 
+// An event ends only once the waits are short, so this needs cores of its own.
+//
+//suite:quiet
+func TestTheCommandPlaysEventsOnARealGroup(t *testing.T) {
+	out, err := labtest.Run(t, "bench", "all", "--gateways", "10", "--rate", "500",
+		"--route-rate", "50", "--stores", "7", "--ranges", "300", "--duration", "2s",
+		"--hold", "1s", "--patience", "2m", "--events", "fleet-start,failover,dead-zone", "--json")
+	labtest.Must(t, err)
+	var report Report
+	labtest.Must(t, json.Unmarshal([]byte(out), &report))
+	if len(report.Rows) != 4 || report.Answered == 0 {
+		t.Fatalf("not everything was measured: %s", out)
+	}
+	var routesPerS float64
+	for _, row := range report.Rows[1:] {
+		routesPerS += row.RoutesPerS
+		if len(row.Figures) == 0 || (row.Event == "failover" && row.Elections == 0) {
+			t.Errorf("the event left no trace: %v", row)
+		}
+	}
+	if routesPerS == 0 || report.Rows[0].Servers[0].MemoryBytes == 0 {
+		t.Errorf("routes or memory were not measured: %s", out)
+	}
+}
+
 func TestAStormCountsWrongRoutesApart(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
