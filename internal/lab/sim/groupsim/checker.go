@@ -51,7 +51,7 @@ type checker struct {
 	confirmedIDs uint64
 	members      leadership.Members
 	membersAt    position
-	// margin is how far a recovery or a restore has put time ahead on purpose, at marginAt.
+	// margin is how far a scripted scene has put time ahead on purpose, at marginAt.
 	// Timestamps then stand still until the clock gets there. The checker allows twice that long.
 	margin, marginAt time.Duration
 }

@@ -23,6 +23,7 @@ func (s scene) successor(of *Member) leadership.State {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	const recoveryMargin = 10 * time.Second
 	// These scenes begin the generation at once, so its margin lies ahead of its clock.
 	plan.State.ClockMillis -= plan.Wait.Milliseconds()
 	plan.State.Ceiling = timestamp.At(plan.State.ClockMillis + recoveryMargin.Milliseconds())

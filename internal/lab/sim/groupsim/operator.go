@@ -13,7 +13,6 @@ import (
 // decisions are those of the shipped package recovery, and rest only on the survey's answers.
 
 const (
-	recoveryMargin   = 10 * time.Second
 	promiseTimeout   = 15 * time.Second
 	promisePollEvery = 50 * time.Millisecond
 )
@@ -124,8 +123,6 @@ func (r recoveryRun) promise(survey recovery.Survey) {
 	}
 	w := r.asked.world
 	w.tracef("%s promises generation %d", r.asked.name, plan.Generation)
-	w.checker.margin = recoveryMargin
-	w.checker.marginAt = w.now
 	if r.onPromise != nil {
 		r.onPromise(survey, plan)
 	}
@@ -172,9 +169,6 @@ func (w *World) runBesidesWaits(span time.Duration) {
 
 func (r recoveryRun) start(plan recovery.Plan) {
 	var err error
-	if plan.HasRoll {
-		r.asked.world.checker.marginAt = r.asked.world.now
-	}
 	r.asked.Do(func(n *leadership.Node, t leadership.Time) {
 		err = n.Recover(t, plan.State, plan.Term)
 	})
@@ -200,7 +194,5 @@ func (w *World) restore(m *Member, backup leadership.State) {
 	}
 	w.tracef("restore generation %d on %s", plan.Generation, m.name)
 	w.waitEnds = max(w.waitEnds, w.now+plan.Wait)
-	w.checker.margin = recoveryMargin
-	w.checker.marginAt = w.now
 	m.PutBackDisk(leadership.Founding(plan.State))
 }

@@ -36,7 +36,12 @@ func TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter(t *testing.T) 
 					return
 				}
 				var refusal error
-				recoveryRun{asked: b, onEnd: func(err error) { refusal = err }}.begin()
+				lead := s.leadOfKeptTime()
+				recoveryRun{asked: b, onEnd: func(err error) {
+					refusal = err
+					s.checker.margin = lead
+					s.checker.marginAt = s.now
+				}}.begin()
 				if !s.Serves(time.Minute) {
 					t.Fatalf("no timestamp for 5 minutes, although two of the three members run "+
 						"with verified disks, and `meridian recover` is refused: %v", refusal)
@@ -44,6 +49,17 @@ func TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter(t *testing.T) 
 			})
 		})
 	}
+}
+
+// leadOfKeptTime is how far the time that any member keeps has drifted ahead. A plan believes it.
+func (s scene) leadOfKeptTime() (lead time.Duration) {
+	for _, m := range s.Members {
+		m.Do(func(n *leadership.Node, t leadership.Time) {
+			kept := time.Duration(n.RecoveryInfo(t).ClockMillis-epochMillis) * time.Millisecond
+			lead = max(lead, kept-s.now)
+		})
+	}
+	return lead
 }
 
 // Once the operator has been told that d is removed, the group is one of three, and must survive

@@ -222,6 +222,8 @@ func recoverBesideAnOnlyVoter(t *testing.T, fastBy time.Duration) {
 		if err := s.outcomeOf(recoveryRun{asked: b, namesNobody: true}); err != nil {
 			t.Fatal(err)
 		}
+		s.checker.margin = fastBy // The new generation begins at the time of those clocks.
+		s.checker.marginAt = s.now
 		s.Run(5 * time.Second)
 	})
 }

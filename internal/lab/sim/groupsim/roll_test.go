@@ -100,8 +100,6 @@ func (w *World) restoreByRoll(m *Member, backup leadership.State) error {
 	}
 	w.tracef("restore generation %d on %s, after %v", plan.Generation, m.name, plan.Wait)
 	w.Run(plan.Wait)
-	w.checker.margin = recoveryMargin
-	w.checker.marginAt = w.now
 	m.PutBackDisk(leadership.Founding(plan.State))
 	return nil
 }
