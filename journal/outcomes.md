@@ -35,21 +35,21 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KL20 | Stock clients stall when their frontend fails. | Stays. | [The second reading](runs/second-reading-of-limits.md) |
 | KL21 | One range without a majority stops collection everywhere. | Fixed for values. Each version's key and timestamps stay until the range is back, since its locks may need any of them. | [one-range-stops-all-collection](bugs/one-range-stops-all-collection.md) |
 | KL22 | A stolen `store` certificate corrupts its own ranges. | Stays. | [The second reading](runs/second-reading-of-limits.md) |
-| KT1 | Many tests of old disks had moved to format level 1. | Partly mended earlier. The 23 left in `safety` were tried once at level 2: 11 passed, 9 were cut short, and 3 failed untraced, with no wrong answer reported. Those of `store` and `drill` were not tried. | [the review](replaced-tests.md#a-review-of-the-loosened-tests) |
+| KT1 | Many tests of old disks had moved to format level 1. | Partly mended. Sixteen scenes of `store` run at both levels, and most others test guards that level 2 replaces on purpose. The 23 in `safety` were tried once at level 2: 11 passed, 9 were cut short, and 3 failed untraced, with no wrong answer reported. Those of `drill` were not tried. | `TestScenesOfLevel1PassAtLevel2`, [the record](replaced-tests.md#the-last-loosened-tests), and [the review](replaced-tests.md#a-review-of-the-loosened-tests) |
 | KT2 | The check gives two rebooted voters 45 s, and recoveries 75 s. | Stays: the faster service was removed on purpose. | [small-groups](small-groups.md), [second-recovery](bugs/second-recovery.md), and [a second reading](replaced-tests.md#the-promise-check) |
 | KT3 | A member that is put back with its memory may lose commits. | Stays: no server can pass the old test. | [The proof](bugs/memory-rolled-back.md). The dropped case [is back](bugs/restart-hides-terms.md). |
 | KT4 | The test of a suspended cluster went, and another gained two nodes. | Stays, weaker only for a false `--switched-off`. | `TestASuspendedRangeThatNothingCouldStopIsNotRebuilt` demands a refusal in both scenes ([the record](replaced-tests.md#changes-that-came-with-the-new-ban-check)). |
-| KT5 | No test covers the faults of an admitted `client-go`. | Open. No successor has been written. | None |
+| KT5 | No test covers the faults of an admitted `client-go`. | Removed on purpose: the promises do not cover that client. | See [the record](replaced-tests.md#the-last-loosened-tests). |
 | KT6 | Tests of a lost zone run `recover` and `node remove`. | Removed on purpose. A test of a zone that is only cut off went too, and its checks of writes have no successor. | [Why](double-failures.md#taken-back), and [the review](replaced-tests.md#a-review-of-the-loosened-tests) |
 | KT7 | One or two rebooted voters may wait for an operator. | Removed on purpose; the tests on real processes are now read too, and as strict about answers. | `TestAnOnlyVoterThatHasRebootedSaysHowToGoOn`, `TestACopyOfAnOnlyVoterGivesNothing` ([why](small-groups.md)) |
 | KT8 | A new Raft leader gets 180 ms, not 30. | Restored at level 1; longer on purpose at level 2. | `TestAFrozenLeaderIsReplacedInAFewRoundTripsEvenInAnIdleGroup` |
-| KT9 | Several mutants remove two safeguards at once. | Still weaker. | [the review](replaced-tests.md#a-review-of-the-loosened-tests) |
-| KT10 | The simulator lets timestamps lead by 10 s after any recovery. | Still weaker: the storms have not been run with a stricter limit. | [the review](replaced-tests.md#a-review-of-the-loosened-tests) |
-| KT11 | Twelve tests meet less contention, and CI runs neither `make race` nor `make check`. | Still so. | [quick-tests](quick-tests.md) |
+| KT9 | Several mutants remove two safeguards at once. | Mended: each safeguard must also pass its test alone. | `TestEachMissingRuleIsCaught` ([the record](replaced-tests.md#the-last-loosened-tests)) |
+| KT10 | The simulator lets timestamps lead by 10 s after any recovery. | Mended: no recovery has that allowance, and the storms pass. | `TestHardStorms`, `TestRollStorms` ([the record](replaced-tests.md#the-last-loosened-tests)) |
+| KT11 | Twelve tests meet less contention, and CI runs neither `make race` nor `make check`. | Still so: CI would be flaky, or far longer. | [quick-tests](quick-tests.md), and [the record](replaced-tests.md#the-last-loosened-tests) |
 | KT12 | The test of payments in 2+2+1 had a gentler load. | Fixed earlier. | `TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` [has its first form](replaced-tests.md#payments-beside-a-far-zone). |
 | KT13 | The test of what `client-go` is told of a lost commit was expected to fail. | Fixed earlier. | `TestClientGoIsNotToldThatALostCommitWasRolledBack` has no mark ([the bug](bugs/client-go-status-after-rebuild.md)). |
 | KT14 | Tests of pausing relays, early repair and old tombstones demand less. | Stricter for relays and early repair; the tombstone test stays, since finalizing is refused in its scene. | `TestNoLengthOfPauseHoldsARequestUpForLong`, `TestASlowSurvivorShortensTheWaitToATenth`, [old-tombstone](bugs/old-tombstone.md) |
-| KT15 | The whole benchmark's test plays no fault. | Still so; it guards no promise. | [The record](replaced-tests.md#the-benchmark-of-everything-at-once) |
+| KT15 | The whole benchmark's test plays no fault. | Restored. | `TestTheCommandPlaysEventsOnARealGroup` |
 | KT16 | The upgrade from the real 0.1.1 skipped itself in CI. | Fixed earlier. | `TestTheUpgradeFromLevel1AndARestoreOfItsBackup` [builds it from the history](replaced-tests.md#tests-that-skipped-themselves). |
 | KT17 | Tests skipped themselves after an election, without privileges, or on few cores. | Fixed earlier; skipped subtests are now printed too. | `TestASkipIsGivenWithItsReason`. In CI a lack of privileges fails, and mutants run by name. |
 | KT18 | One test never reaches its safeguard, and many mutants counted any failure. | The mutants were fixed earlier; the test has a successor. | `TestCopyDoesNotGiveARolledBackNodeItsOldVote` ([the audit](regression-tests.md)) |
@@ -65,7 +65,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KB33 | `status` says HEALTHY while a capped or cut link slows payments. | Not fixed, and not run again. Every key is served in both cases, within what the link carries. A warning would need probes of links that nothing watches. The manual now says what HEALTHY leaves out. | [The leads](leads.md), [one-cut-link](bugs/one-cut-link.md) |
 | KB34 | `range move` called a completed move abandoned. | Two ways to it are fixed. The run that showed it was not traced. | `TestAMoveThatEndsAfterAFailoverIsNotCalledAbandoned`; [the entry](bugs/move-misreported.md) |
 | KB35 | `range list` could show overlapping ranges, and a refused `member remove` hid that it had moved the lead. | The list is fixed. The lead can still move, but the command says so and exits with 1. | `TestAListHasNoRangesThatOverlap` ([list](bugs/http-list-overlap.md)), `TestARefusedRemovalSaysWhetherItHasMovedTheLead` ([removal](bugs/replace-exit-code.md)) |
-| KB41 | `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`. | It still does, and was not traced. | [The leads](leads.md) |
+| KB41 | `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`. | A real regression, and fixed. Two seeds of 150 still fail, where 47 did. | `TestASuddenQueueIsNotTakenForSilence` ([the bug](bugs/queue-taken-for-silence.md)) |
 | KB42 | The independent check failed 8 scenarios. | Not run whole again. | [The tries](runs/outages-without-a-script.md) |
 | KB43 | Simulator seeds do not repeat under overload, and `lost-primaries` once stuck. | Not reproduced, and not fixed. The second half was not tried. | [the tries](storage-simulator.md#seeds-that-did-not-repeat) |
 

@@ -974,7 +974,7 @@ copies whose members shared one core ran for minutes. Its successor, `TestTheCom
 strict**: it covers the set-up and the steady state, and no test now plays an event on real processes.
 
 A model that did not write it agrees that the old test judged speed, and that the successor is weaker. It also passes if no route is looked up. It once passed with no timestamp answered, which has been mended.
-Neither test guards a promise of the product.
+Neither test guards a promise of the product. The old one [has since come back](#the-last-loosened-tests).
 
 ## Paced polls
 
@@ -1290,7 +1290,7 @@ A model that wrote neither found both **weaker**. The repeat had no bound but th
 ## A range that shrank to one replica
 
 `TestARangeThatShrankUnseenToOneReplicaGetsIn` had the removed node answer `Unaffected`. It now answers `Left`, as such a node does since [the fix](bugs/only-replica-gets-no-route.md).
-The old answers are also what a thief can bring about, so `TestOneEmptyVoterDoesNotLetAnotherClaimToBeAlone` now demands that they change no route. This awaits its second reading.
+The old answers are also what a thief can bring about, so `TestOneEmptyVoterDoesNotLetAnotherClaimToBeAlone` now demands that they change no route. See [its second reading](#the-last-loosened-tests).
 
 ## Tests that relied on an unsafe default
 
@@ -1313,8 +1313,8 @@ A model that wrote none of the changes went through the list of loosened tests. 
 | A subtest could skip itself unseen. | The suite prints it with its reason. No skip depends on chance. |
 | One or two rebooted voters, and a lost zone, wait for a recovery. | That service was removed on purpose ([small groups](small-groups.md), [the zone](double-failures.md#taken-back)). The changed tests in `drill` and `safety` are as strict about answers. |
 | `TestAZoneThatIsOnlyCutOffAnswersNothingOnceTheOthersHaveRecovered` went unrecorded. | It needed the unattended recovery that was removed. `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` covers its timestamps, but not its writes. |
-| Some mutants remove two safeguards. | Still **weaker**. Each safeguard masks the other, so they show only that one is needed. |
-| The simulator lets time lead by 10 s more after any recovery, and not only after one by a roll (a42a644d). | Still **weaker**. Without a roll it should allow only the lead that time had already. The storms have not been run with that limit. |
+| Some mutants remove two safeguards. | Each safeguard masks the other, so they showed only that one is needed. [Since mended](#the-last-loosened-tests). |
+| The simulator lets time lead by 10 s more after any recovery, and not only after one by a roll (a42a644d). | [Since mended](#the-last-loosened-tests). |
 | Tests of witnesses run at format level 1. | They stay there. The 23 in `safety` were tried once at level 2, on starved cores, and none reported a wrong answer. Eleven passed, and nine were cut short after 170 s, which shows nothing. |
 
 The other three of those 23 failed, and were not traced. `TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` kept a true revocation that level 1 would drop.
@@ -1348,6 +1348,35 @@ A model that wrote none of these changes read them. It ran nothing, except where
 | stock_deadline, revoked_stock, spare_relays, stock_start, stock-start-beside-cut-relay, `ExampleDial` (88b32db1) | They dial with `stockclient.Dial`, or a marked bare client. | Yes: same assertions. spare_relays and stock_start now use the wrapped client, not the bare one. |
 | planted_route, txntest/admission (88b32db1) | They set `admit_unwrapped_pd`, so that client-go gets as far as before. | Yes. |
 
-`TestALargeStateTravelsOnceAndInPieces` also takes out the record that now holds deletions after a restore, before it compares states. That change had no second reader.
+`TestALargeStateTravelsOnceAndInPieces` also takes out the record that now holds deletions after a restore, before it compares states. [A second reader](#the-last-loosened-tests) finds it as strict.
 
-The mutant "maintenance keeps its place" now expects "against maintenance", since that new judgement ends its test first. That had no second reader either.
+The mutant "maintenance keeps its place" now expects "against maintenance", since that new judgement ends its test first. That reader finds it as strict too.
+
+## The last loosened tests
+
+A model that wrote none of the changes in this table read their diffs.
+
+| change | as strict? |
+|---|---|
+| `TestALargeStateTravelsOnceAndInPieces` | Yes. It leaves one small record of the plan's out of the restored state. The large records, the comparison and every limit are the same. |
+| The mutant "maintenance keeps its place" | Yes. The edit and the test are the same. The judge now fails at the step that drops the replica, before the test counts it. |
+| `TestARangeThatShrankUnseenToOneReplicaGetsIn` | Yes, for a node of this release, with the same 5 s of silence. Its fake sent `Left` alone, where a real node adds `Unaffected`. It now sends both, and passes on 25 seeds. The old scene, with a node that knows no `Left`, still gets no route, and a test now demands that. |
+| c9c449ce | Yes. The two prewrites keep the path that they had. As an unknown client's, a lack of timestamps could have passed for the refusal that one test looks for. |
+| faf6f1a8 | Stricter. Each old case and limit is kept or tightened, and the rest are additions. |
+
+That model also made the following changes, which have had no further reader.
+
+| what was loosened | outcome |
+|---|---|
+| `v.staying = v.others` had no mutant. | It has one, which `TestADrainKeepsApartFromAReplicaThatIsAway` catches. |
+| Some mutants of `groupsim` switch off a second safeguard, which would make up for theirs. | Each such test now runs again with its own safeguard back and the other still off, and must pass. So each of the two is shown to work by itself. All pass. |
+| `groupsim` let time lead by 10 s more after any recovery. | No recovery or restore has an allowance now, even by the roll, which is stricter than before a42a644d. The storms pass. Three scripted scenes set their own: one has clocks that are 9 s fast, one allows the 2.4 s by which a survivor's kept time drifts in five minutes, and `successor` skips the plan's wait. |
+| No test played the events of `bench all`. | `TestTheCommandPlaysEventsOnARealGroup` is back unchanged, among the quiet tests. |
+| Tests of old disks in `store` ran only at level 1. | `TestScenesOfLevel1PassAtLevel2` plays 16 of them at level 2 as well, where they passed on ten seeds. See below for the others. |
+| The marked tests of `client-go` went. | **Removed on purpose.** They demanded a safety of that client which [is no longer promised](../docs/pd-compatibility.md#client-go), even when it is admitted, since no server sees those faults. The servers' guards for an admitted one keep their tests, such as `TestAnOldCommitTimestampIsRefusedWhoeverServedTheRead`. |
+| Twelve tests meet less contention, and CI runs neither `make race` nor `make check`. | **Still weaker.** The twelve judge latency or forbid any error, so beside other tests they would fail by chance. The two targets would add far more than CI has room for, and must be run by hand before a release. |
+
+Of 55 tests of level 1 in `store`, 30 passed at level 2 on one seed. Fourteen of those were not kept there: most look only at the stamps of level 1. The other 25 failed, and none by a lost write or an old value.
+Most wait for an attestation or a check of stamps, which the notaries replace on purpose. `TestARestoredLeaderServesNothingBeforeItsNextHeartbeat` and
+`TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode` fail by serving the right value: they plant a doubt that only level 1 keeps. Those causes were read from the messages, and not traced.
+The tests of level 1 in `safety` and `drill` are as [the review](#a-review-of-the-loosened-tests) left them.
