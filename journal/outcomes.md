@@ -30,7 +30,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | KL15 | Losing most notaries pauses a node for 7 to 12 s. | Open, with no marked test. | [notary-seats](notary-seats.md) |
 | KL16 | Operators' commands can believe a revoked member without bound. | Open, with a marked test. The fix would stop commands at a group of one, and at a last survivor. | [command-reaches-only-revoked-member](bugs/command-reaches-only-revoked-member.md) |
 | KL17 | A boot directory on a disk verified an old disk. | Fixed. | [boot-dir-put-back](bugs/boot-dir-put-back.md) |
-| KL18 | Catch-up copies escape the in-flight budgets, and a rack's repair is unseen. | Bounded by shares of the budgets. The rack's repair is still not measured. | [catch-ups-escape-bytes-in-flight](bugs/catch-ups-escape-bytes-in-flight.md) |
+| KL18 | Catch-up copies escape the in-flight budgets, and a rack's repair is unseen. | Bounded by shares of the budgets. The rack's repair is still not measured: one try of `bench repair`, with 12 nodes on three crowded cores, had a median of 15 s before any fault, and was stopped. | [catch-ups-escape-bytes-in-flight](bugs/catch-ups-escape-bytes-in-flight.md) |
 | KL19 | Five bugs were only written down. | Four are fixed. The collapse after a frozen zone's return was not tried again. | [The tries](runs/outages-without-a-script.md) |
 | KL20 | Stock clients stall when their frontend fails. | Stays. | [The second reading](runs/second-reading-of-limits.md) |
 | KL21 | One range without a majority stops collection everywhere. | Fixed for values. Each version's key and timestamps stay until the range is back, since its locks may need any of them. | [one-range-stops-all-collection](bugs/one-range-stops-all-collection.md) |
