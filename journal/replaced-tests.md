@@ -15,6 +15,10 @@ recur:
 - A *transcript* is a scenario for the planner, kept with its expected output.
 - The *outside check* is the [independent check](runs/independent-check.md) in `check/`.
 
+## The fuzzer of a session's frames
+
+`FuzzConnection` held every frame to the limit for a caller that asks for no features. After five minutes it found a greeting that asks for more, which is allowed. It now uses the limit that the greeting asks for.
+
 ## Changes up to a3ea655
 
 | change | was the old test wrong? | is the new one as strict? |

@@ -72,10 +72,18 @@ func FuzzConnection(f *testing.F) {
 	hello := s.appendFrame(nil, Frame{Kind: Hello})
 	f.Add(s.appendFrame(hello, Frame{Kind: Ask, Serial: 1, Body: []byte{1, 0, 0, 0}}))
 	f.Add([]byte{255, 255, Version})
+	report := s.appendFrame(nil, Frame{Kind: Hello, Body: []byte("a:1")})
+	f.Add(s.appendFrame(report, Frame{Kind: Report, Body: make([]byte, MaxReport)}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		session, _, err := Accept(recording{Reader: bytes.NewReader(stream)})
+		session, frontend, err := Accept(recording{Reader: bytes.NewReader(stream)})
+		limit := maxCallerFrame
+		if frontend != "" {
+			limit = MaxReport
+		} else if session.WantsCalls {
+			limit = MaxCall
+		}
 		for frame := (Frame{}); err == nil; frame, err = session.Read() {
-			if len(frame.Body) > maxCallerFrame {
+			if len(frame.Body) > limit {
 				t.Fatalf("a body of %d bytes", len(frame.Body))
 			}
 		}
