@@ -135,6 +135,11 @@ With a pause of 15 s before the last one, it failed three times of three. It now
 dead run's lock counted as calls. So a few locks in a row could raise the count until one run did the whole conversion, and reported no earlier keys. That is inferred: 130 plain runs passed,
 but with locks of 13 s it failed just so. Waits for locks no longer count, so every run of the test has the same deaths. The suite now repeats a failed test's own messages after the nodes' logs.
 
+## A node that was stopped while it got its notaries
+
+`TestTheDisksAndBackupsOfEachReleaseOpenWhole/92fad4cc/stopped` waited in vain for a node to log its notaries. By reading, the node had been stopped before it heard of them, and had learnt of them
+at its next start, which logged nothing. A node now logs the notaries that it starts with.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -235,6 +235,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	slog.Info("storage node is up", "node", n.id, "addr", s.Addr, "replicas", len(n.replicas))
+	if st.seating.Seated && !st.seating.IsChanging() {
+		slog.Info("the node starts with its notaries", "node", n.id, "notaries", st.seating.Seats)
+	}
 	if n.Retired {
 		slog.Warn("a restore has forgotten that this node was removed: it takes no replica, and "+
 			"only verifies other nodes' disks until it has been drained again", "node", n.id)

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 )
 
-var seatedLine = regexp.MustCompile(`has new notaries" node=\d+ notaries="?\[([\d ]+)\]`)
+var seatedLine = regexp.MustCompile(`notaries" node=\d+ notaries="?\[([\d ]+)\]`)
 
 // AwaitNotaries returns once every storage node has as many notaries as it will get, which at
 // format level 1 is none. Until then a node needs the coordinator for every request.
