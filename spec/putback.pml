@@ -5,6 +5,8 @@
    There are no clocks, but only what the snapshot's age of 2 s implies: the rollback breaks every
    contact of its victim, the victim's time is wrong until it takes another's, and a floor that is
    taken afterwards lies above all that came before. Any other broken contact only adds refusals.
+   If the victim's clock races to the right time, solitude.go still breaks its contacts, and keeps
+   it from supporting or granting as if that time were wrong.
 
    An exchange of messages is one step, but its answer is kept, and may be acted on at any later
    time. A member keeps the victim's forgotten words until it hears the victim, or their contact

@@ -1,13 +1,13 @@
 # catching-up-clock-hides-rollback: a clock that catches up in small steps hides that its member was put back
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model that tried [a corner which had only been read](../runs/second-reading-of-doubt.md#the-corners-tried). It was shown only in the simulator, since it needs a snapshot of a running VM.
 
 **How it showed.** A member was put back by just over 2 s with its memory. Before it heard anyone, its clocks made that time up in 12 to 211 steps. In 5 of the first 20 seeds a deposed leader was confirmed, and in others timestamps went back.
 The simulator's steps take no time. By reading, a real clock would have to run at least twice as fast as it should, and the member would have to be heard again within 1.5 s. No hypervisor was tried.
 
-**Cause.** Every sign of a rollback is a clock that is behind, or one that has paused for over 0.2 s. This clock is neither. That leaves three holes:
+**Cause.** Every sign of a rollback is a clock that is behind, or one that has paused for over 0.2 s. This clock is neither. That left three holes:
 
 1. A follower supports its leader for a second, and a frontend allows its time to be 1.5 s behind. Once its clock has gained half a second, it thus confirms a leader that it has helped to depose.
 2. Its peers see no shift and no silence, so their [contacts](../doubt.md) go on.
@@ -24,6 +24,17 @@ The simulator's steps take no time. By reading, a real clock would have to run a
 
 Neither mends the third hole, and the shorter support would no longer outlast an ordinary failover. So both were taken out.
 
-**Left to try.** The victim hears no peer while its clock catches up. Such a silence could end its support and its grants, as a pause does. But it must not be left out of the kept time, as a pause is, since a member that is cut off keeps the time for the others.
+**Fix** (`leadership/solitude.go`). While its clock races, the victim either hears no peer, or hears one that is far ahead.
 
-**Test.** `TestAClockThatCatchesUpInSmallStepsHidesNoRollback` in `internal/lab/sim/groupsim`, which is marked.
+- After 0.3 s without any peer, a member's support ends, as after a pause. So it does when a peer's clock is suddenly a second ahead, which no delay can cause.
+- That solitude counts as a nap, so its peers end their contacts. It stays in the kept time, unlike a pause, since a member that is cut off keeps the time for the others.
+- A leader grants nothing unless a majority is out of doubt. Without this, seeds 25, 77, 401, 573 and 633 still failed.
+
+A first version left out the time that is excused as short pauses, and so saw no solitude at all.
+
+**Cost.** A member that hears no peer stops confirming timestamps after 0.3 s, and not 1 s. A cut of 1.4 s raises a doubt, where it took 1.5 s. A leader whose majority is in doubt gives no timestamps until that ends.
+No format or message changes. `spec/putback.pml` has no clocks, and assumes what this fix restores, so only its account of that changed.
+
+**Tests.** In `internal/lab/sim/groupsim`: `TestAClockThatCatchesUpInSmallStepsHidesNoRollback`, `TestAVoterWhoseClockHasRacedIsInDoubt` and `TestAMemberWhoseClockIsFarBehindSupportsNobody`. Each of the four parts has a mutant.
+4,000 seeds of the storm show no harm without the nap, or without the check of a peer's clock, so those two rest on the argument and on scenes of their own.
+The fix masks three older mutants, whose runs now turn the masking part off, and check that their own rule then suffices.

@@ -196,7 +196,7 @@ The machine's load was 80 to 340 throughout. "Entry only" means that the journal
 | journal: lease and gate | `TestASuddenQueue...` with seed 4 | not examined |
 | journal: lease and gate | No storm of rollbacks changes members | not examined |
 | journal: lease and gate | A seed used up 2 GiB | not examined |
-| journal: lease and gate | A rollback whose clock gains in small steps | shown later, in the simulator (catching-up-clock-hides-rollback) |
+| journal: lease and gate | A rollback whose clock gains in small steps | shown later in the simulator, and fixed (catching-up-clock-hides-rollback) |
 | journal: lease and gate | `TestASlowTransactionGetsItsTurn` | not examined |
 | journal: lease and gate | A cut link slows `client-go` | not examined |
 | journal: lease and gate | Seeds do not repeat | not examined |

@@ -42,4 +42,4 @@ which now adds its round trip, and the witness's last offset is at most 0.5 s to
 | Messages are late by the length of the rollback | [Five sent timestamps back](../bugs/late-answer-hides-rollback.md). |
 | The clock is set forward in two to four steps | No violation. But a unit test showed that the contact outlasted it, which is fixed too. |
 
-The disputed leader's wait still has no mutant. Steps of under 0.2 s look like a fast clock, and [do hide a rollback](../bugs/catching-up-clock-hides-rollback.md).
+The disputed leader's wait still has no mutant. Steps of under 0.2 s look like a fast clock, and [hid a rollback too](../bugs/catching-up-clock-hides-rollback.md), which is fixed.

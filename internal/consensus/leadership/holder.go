@@ -136,7 +136,7 @@ func (n *Node) heardByMajorityAt() time.Duration {
 
 // grantsEnd is the moment of steady time from which this member grants no timestamps.
 func (n *Node) grantsEnd() time.Duration {
-	if n.isUnproven() {
+	if n.isUnproven() || n.lacksCountedMajority() {
 		return 0
 	}
 	if n.holdsApart() {

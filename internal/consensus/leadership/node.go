@@ -146,6 +146,8 @@ type Node struct {
 	unsettledUntil time.Duration
 	// Until wakingUntil, this process is reading what has piled up during a long pause.
 	wakingUntil time.Duration
+	// unsureUntil is the last moment at which this clock may have been catching up (solitude.go).
+	unsureUntil time.Duration
 	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
 	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero. If this member begins to serve before
@@ -311,11 +313,13 @@ func (n *Node) advanceTime(t Time) {
 		if pause > longPause {
 			n.clock.Skip(pause)
 			n.supportEnd = 0 // Its replies now tell a wrong time (putback.go).
+			n.unsureUntil = t.Now
 			n.wokeAt = t.Now
 			n.wakingUntil = t.Now + upWithin
 		}
 	}
 	n.Time = t
+	n.noteSolitude()
 }
 
 // react takes every step that the last event has made possible. Each event ends with it.

@@ -106,7 +106,7 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 	if m.ClockMillis != 0 && n.learnFromLeader(p, m) && !awaitsWallClocks {
 		// A pause may be a clock that was set after a rollback. Only an answer to what this member
 		// has sent since then is sure to be younger than that.
-		if m.Echo >= n.wakingUntil-upWithin {
+		if m.Echo >= n.unsureUntil {
 			n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 		}
 		m.ClockMillis += n.ageOfReading(m.Header, roundTrip)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // These storms put a member back by just over 2 s, in the ways that come nearest to hiding that.
@@ -21,6 +20,7 @@ const (
 	corners
 	// clockCatchesUp takes steps that are too small to be taken for pauses.
 	clockCatchesUp
+	clockCatchesUpWhileHeard
 )
 
 // newCornerStorm runs a seed up to its snapshot.
@@ -73,11 +73,20 @@ func runCorner(kind corner, seed uint64, trace io.Writer) []string {
 		s.Run(s.belowOneOf(1, 20, 300))
 		victim.Kill()
 		victim.Start()
-	case clockIsSetInSteps, clockCatchesUp:
-		steps := 2 + s.draws.IntN(3)
-		if kind == clockCatchesUp {
-			steps = 12 + s.draws.IntN(200)
+	case clockCatchesUp, clockCatchesUpWhileHeard:
+		steps := time.Duration(12 + s.draws.IntN(200))
+		var took time.Duration
+		if kind == clockCatchesUpWhileHeard {
+			took = s.belowOneOf(100, 500, 1500)
+			s.Heal()
+			s.isolate(s.anyMember())
 		}
+		for range steps {
+			victim.setForward(age / steps)
+			s.Run(took / steps)
+		}
+	case clockIsSetInSteps:
+		steps := 2 + s.draws.IntN(3)
 		for range steps {
 			victim.setForward(age / time.Duration(steps))
 		}
@@ -116,8 +125,7 @@ func (m *Member) setForward(by time.Duration) {
 func TestCornerStorms(t *testing.T) { eachSeed(t, *seeds/10, runCornerStorm) }
 
 func TestAClockThatCatchesUpInSmallStepsHidesNoRollback(t *testing.T) {
-	knownbug.Expect(t, "catching-up-clock-hides-rollback", "rerun with")
-	eachSeed(t, 200, func(seed uint64, trace io.Writer) []string {
-		return runCorner(clockCatchesUp, seed, trace)
+	eachSeed(t, *seeds/10, func(seed uint64, trace io.Writer) []string {
+		return runCorner(clockCatchesUp+corner(seed/4%2), seed, trace)
 	})
 }
