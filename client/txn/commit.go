@@ -192,6 +192,9 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 		}
 		if len(reply.GetErrors()) == 0 {
 			c.noteLocked(keys) // Even a refusal can come after the locks have been written.
+			if err == nil {
+				c.db.clearStalledKeys(keys)
+			}
 			return err
 		}
 		var locks []*kvrpcpb.LockInfo
@@ -208,9 +211,13 @@ func (c *commit) prewrite(ctx context.Context, to target, keys [][]byte) error {
 			}
 		}
 		c.stalledBatches.note(string(keys[0]), true) // The question may get no answer.
+		overdueBefore := asks.overdue
 		met, err := asks.resolve(ctx, to, locks, lockQuestion{})
 		if err != nil {
 			return err
+		}
+		for _, lock := range locks {
+			c.db.stalledKeys.note(string(lock.Key), asks.overdue > overdueBefore)
 		}
 		if len(met.resolved) == 0 {
 			if err := pauses.wait(ctx); err != nil {

@@ -90,6 +90,8 @@ type DB struct {
 	losers  losers
 	// stalledRanges and stalledNodes are by their IDs.
 	stalledRanges, stalledNodes stalls[uint64]
+	// stalledKeys had another transaction's lock, about which the last question was overdue.
+	stalledKeys stalls[string]
 	// routeChecker is used only under TLS.
 	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.

@@ -3,13 +3,15 @@ package txn
 // A commit that cannot reach one range must not keep others from its keys in the rest. The fault
 // may be this gateway's alone, as with one cut link. So such a commit lets its locks expire, and
 // later ones lock nothing else until that range has answered. A node leads many ranges, so what one
-// of them has shown of the node holds for all.
+// of them has shown of the node holds for all. A key whose lock this gateway cannot ask about is
+// likewise locked before any other.
 //
 // A commit also lets its locks expire while it waits for anything but a storage node, such as a
 // timestamp or a route.
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,9 +92,27 @@ func (db *DB) hasStalledLeader(route *client.Route) bool {
 	return len(replicas) > 0 && db.stalledNodes.has(replicas[0].Node)
 }
 
-// lockAll prewrites every batch: first in stalled ranges, then at stalled leaders, then the rest.
+func (db *DB) hasStalledKey(keys [][]byte) bool {
+	return slices.ContainsFunc(keys, func(k []byte) bool { return db.stalledKeys.has(string(k)) })
+}
+
+func (db *DB) clearStalledKeys(keys [][]byte) {
+	if !db.stalledKeys.anyFor(0) {
+		return
+	}
+	for _, key := range keys {
+		db.stalledKeys.note(string(key), false)
+	}
+}
+
+func (db *DB) hasStalls() bool {
+	return db.stalledRanges.anyFor(0) || db.stalledNodes.anyFor(0) || db.stalledKeys.anyFor(0)
+}
+
+// lockAll prewrites every batch: first those with a stalled range or key, then those at stalled
+// leaders, then the rest.
 func (c *commit) lockAll(ctx context.Context, batches [][][]byte) error {
-	if len(batches) == 1 || (!c.db.stalledRanges.anyFor(0) && !c.db.stalledNodes.anyFor(0)) {
+	if len(batches) == 1 || !c.db.hasStalls() {
 		return c.db.sendAll(ctx, batches, c.prewriteBytes, c.prewrite)
 	}
 	lookups, cancel := context.WithTimeout(ctx, patience)
@@ -104,7 +124,7 @@ func (c *commit) lockAll(ctx context.Context, batches [][][]byte) error {
 			return err
 		}
 		switch {
-		case c.db.stalledRanges.has(route.Range):
+		case c.db.stalledRanges.has(route.Range) || c.db.hasStalledKey(keys):
 			stalled = append(stalled, keys)
 		case c.db.hasStalledLeader(route):
 			suspect = append(suspect, keys)

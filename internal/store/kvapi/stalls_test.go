@@ -213,3 +213,76 @@ func TestAGatewayThatIsCutFromTheCoordinatorFreesItsKeys(t *testing.T) {
 		})
 	}
 }
+
+// A gateway's payments write an account, and a receipt with a lock that it cannot ask about.
+func TestAPaymentLocksNothingElseBehindALockThatItCannotAskAbout(t *testing.T) {
+	t.Parallel()
+	cluster := standin.Start(t)
+	cluster.SplitAt(keycodec.Encode([]byte("m")))
+	account := []byte("account")
+	receipt := []byte("receipt")
+	locked := make(chan struct{})
+	noteLocked := sync.OnceFunc(func() { close(locked) })
+	holding, release := context.WithCancel(t.Context())
+	defer release()
+	owner := openDB(t, cluster, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if _, isCommit := request.(*kvrpcpb.CommitRequest); isCommit {
+			noteLocked()
+			<-holding.Done()
+		}
+		return invoke(ctx, method, request, reply, conn, options...)
+	}))
+	written := make(chan error, 1)
+	go func() { written <- owner.Put(t.Context(), receipt, nil) }()
+	<-locked
+
+	var accountLocks, looks atomic.Int64
+	cut := openDB(t, cluster, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if _, isQuestion := request.(*kvrpcpb.CheckTxnStatusRequest); isQuestion {
+			return status.Error(codes.Unavailable, "the link is cut")
+		}
+		prewrite, isPrewrite := request.(*kvrpcpb.PrewriteRequest)
+		if isPrewrite && string(prewrite.Mutations[0].Key) == string(account) {
+			accountLocks.Add(1)
+		}
+		err := invoke(ctx, method, request, reply, conn, options...)
+		if isPrewrite && len(reply.(*kvrpcpb.PrewriteResponse).Errors) > 0 {
+			looks.Add(1)
+		}
+		return err
+	}))
+	payInVain := func() {
+		var payment sync.WaitGroup
+		defer payment.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		looks.Store(0)
+		tx := must(cut.Begin(ctx))
+		tx.Put(account, nil)
+		tx.Put(receipt, nil)
+		payment.Go(func() { _ = tx.Commit(ctx) })
+		labtest.Await(t, func() error {
+			if looks.Load() < 2 {
+				return errors.New("no question has been overdue")
+			}
+			return nil
+		})
+	}
+
+	payInVain()
+	labtest.Must(t, cut.Put(t.Context(), []byte("same range as the receipt"), nil))
+	accountLocks.Store(0)
+	payInVain()
+	if accountLocks.Load() != 0 {
+		t.Error("the next payment locked the account while it could not lock the receipt")
+	}
+	release()
+	labtest.Must(t, <-written)
+	labtest.Must(t, cut.Put(t.Context(), receipt, nil))
+}
