@@ -273,10 +273,12 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [cut-gateway-stalls-by-range](cut-gateway-stalls-by-range.md): a gateway with one cut link stopped a shared key once for each range beyond the cut.
 - [cut-gateway-waits-holding-locks](cut-gateway-waits-holding-locks.md): a gateway kept its locks while it could not ask about another's.
+- [cut-gateway-relocks-behind-lock](cut-gateway-relocks-behind-lock.md): a gateway that could not ask about an abandoned lock kept others from a shared key.
 - [gateway-without-timestamps-keeps-locks](gateway-without-timestamps-keeps-locks.md): a gateway that was cut from the members renewed its locks for a minute.
 - [reader-hangs-on-lock-that-is-gone](reader-hangs-on-lock-that-is-gone.md): a reader went on asking about a lock that had gone.
 - [gc-call-ignores-gc-worker](gc-call-ignores-gc-worker.md): `DB.GC` ended transactions that a hold named `gc_worker` protected.
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
+- [gc-worker-hold-outlives-upgrade](gc-worker-hold-outlives-upgrade.md): after the documented upgrade, an old collector's hold stopped garbage collection for good.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.
 - [cut-gateway-holds-shared-key](cut-gateway-holds-shared-key.md): one gateway's cut link stopped every gateway's payments on a shared key.
@@ -471,6 +473,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [relay-refuses-after-rollback](relay-refuses-after-rollback.md): a relay went on refusing PD's unwrapped client after all members were rolled back.
 - [admin-client-beside-cut-leader](admin-client-beside-cut-leader.md): PD's client with an admin's certificate gets no timestamps while it is cut from the leader.
 - [stock-start-beside-cut-relay](stock-start-beside-cut-relay.md): PD's client cannot start on a host that is cut from the relay that it is given.
+- [stock-start-beside-crowded-member](stock-start-beside-crowded-member.md): in a fleet, PD's client could not start if it reached only one member.
+- [stock-start-trusts-earlier-greeting](stock-start-trusts-earlier-greeting.md): PD's client could not start beside a cut leader that its host had just greeted.
 - [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
 - [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.

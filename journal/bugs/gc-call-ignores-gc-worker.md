@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a model that read the client, and suspected a loss.
+**Found by** a model that read the client, and suspected a loss. An independent check of garbage collection, by another model, found it too, with a second hold hidden behind that one.
 
 **How it showed.** On real processes, with such a hold as the lowest, `DB.GC` rolled back a live commit, which got `ErrConflict`. No version was lost: the leader kept the safe point at the hold, as it does whatever the name.
 

@@ -396,4 +396,11 @@ func TestGCSparesATransactionThatAHoldProtects(t *testing.T) {
 	if err := errors.Join(err, finish()); err != nil || safePoint != held {
 		t.Errorf("the safe point is %d, and the hold %d: %v", safePoint, held, err)
 	}
+
+	awaitGC(t, c, "no service has a hold", "release", "gc_worker") // The first try ends it.
+	now := put(t, admin, []byte("a"), "3")
+	safePoint, err = admin.GC(t.Context(), now)
+	if err != nil || safePoint <= held {
+		t.Errorf("the safe point is %d, though the hold at %d has ended: %v", safePoint, held, err)
+	}
 }
