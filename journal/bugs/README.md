@@ -397,6 +397,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [raised-budget-ignored](raised-budget-ignored.md): a drain keeps a mistyped copy rate after the setting has been corrected.
 - [repair-abandoned-under-raised-rule](repair-abandoned-under-raised-rule.md): a range that is short of a raised rule gives up a repair into the dead node's rack.
 - [repair-in-maintenance](repair-in-maintenance.md): one slow disk had a node's replicas replaced during its maintenance.
+- [repair-keeps-sender-that-cannot-dial](repair-keeps-sender-that-cannot-dial.md): a repair or drain retries for ever from a leader that cannot send to the only target.
 - [repair-wait-overflows](repair-wait-overflows.md): a `repair_wait` of decades acted as a short one.
 - [raised-rule-breaks-spread-in-maintenance](raised-rule-breaks-spread-in-maintenance.md): beside an absent replica, a raised rule breaks its spread and a lowered one stalls.
 - [slow-copies](slow-copies.md): repair never finishes over slow links.

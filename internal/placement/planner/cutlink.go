@@ -44,9 +44,44 @@ func (p *Planner) goRoundCut(r *rangemap.Range, m *move) {
 	}
 }
 
+// shouldTryOtherSender suspects the link of a stuck copy. A link may pass heartbeats and yet no
+// copy, which needs large packets and a connection of its own. Only another sender can show that.
+func (p *Planner) shouldTryOtherSender(r *rangemap.Range, t *task) bool {
+	m := t.move
+	target := p.node(m.To)
+	isNeeded := m.Reason.Cause.urgent() || m.Reason.Cause.misplaces()
+	wasSent := m.added && m.sent.Kind == AddLearner && m.source == r.Leader
+	if !isNeeded || !wasSent || m.cutSender != 0 || p.now < t.keepsSenderUntil ||
+		!target.fit() || target.overdue || p.hasFasterTarget(r, m) {
+		return false
+	}
+	next := p.bestNextLeader(r)
+	return next != nil && !next.overdue && !p.wouldLoseReplica(r, next) &&
+		p.rules.at(r.Start).standingOf(next) == fitToLead
+}
+
+// giveUpOrChangeSender is for a copy that has run out of time. If a change has not helped,
+// the fault is probably the target's, and the retries leave the lead alone for a while.
+func (p *Planner) giveUpOrChangeSender(r *rangemap.Range, t *task) {
+	m := t.move
+	if p.shouldTryOtherSender(r, t) {
+		m.cutSender = r.Leader
+		m.deadline = p.now + stuckAfter
+		p.pins.extend(r.ID, p.now).noteMovedOff(r.Leader)
+		return
+	}
+	if m.cutSender != 0 {
+		t.keepsSenderUntil = p.now + pinFor
+	}
+	p.abandon(m, Stuck)
+}
+
 // senderRoundCut returns the voter that should take over the lead and the copy, or nil.
 func (p *Planner) senderRoundCut(r *rangemap.Range, m *move) *node {
-	if m.cutSender != r.Leader || !p.areApart(r.Leader, m.To) {
+	if m.cutSender != r.Leader {
+		return nil
+	}
+	if _, advances := p.progressOf(r); advances {
 		return nil
 	}
 	next := p.bestNextLeader(r)

@@ -25,6 +25,8 @@ type task struct {
 	stalled bool
 	// swaps counts the range's copies that made progress, and were replaced in hope of faster ones.
 	swaps int
+	// Until keepsSenderUntil, a stuck copy is no reason to move the lead. See cutlink.go.
+	keepsSenderUntil time.Duration
 
 	// enqueue sets the remaining fields. The queues are sorted by them and by need, and
 	// taskTable.counts sums them, so they may change only while the task is in no queue.

@@ -10,7 +10,10 @@ import (
 
 // severCmd cuts the link between two nodes for good. Both still reach the coordinator. No copy
 // crosses the link, and a leader at one end reports a replica at the other as down.
-type severCmd struct{ someNodes }
+type severCmd struct {
+	someNodes
+	Copies bool `help:"Stop only the copies from the lower-numbered node to the other."`
+}
 
 func (c *severCmd) Run(w *World) error {
 	nodes, err := c.pick(w)
@@ -20,7 +23,7 @@ func (c *severCmd) Run(w *World) error {
 	if len(nodes) != 2 || w.severed != nil {
 		return errors.New("a scenario can sever one link: give its two nodes with --node")
 	}
-	w.severed = &severedLink{a: nodes[0], b: nodes[1], at: w.now}
+	w.severed = &severedLink{a: nodes[0], b: nodes[1], at: w.now, stopsOnlyCopies: c.Copies}
 	w.tellOfLinks()
 	w.disturb(nodes)
 	return nil
@@ -29,11 +32,18 @@ func (c *severCmd) Run(w *World) error {
 type severedLink struct {
 	a, b *node
 	at   time.Duration
+	// stopsOnlyCopies is a firewall that lets b call a, but not a call b. They hear each other.
+	stopsOnlyCopies bool
 }
 
 // parts may be called on nil.
 func (l *severedLink) parts(a, b *node) bool {
-	return l != nil && ((l.a == a && l.b == b) || (l.a == b && l.b == a))
+	return l != nil && !l.stopsOnlyCopies && ((l.a == a && l.b == b) || (l.a == b && l.b == a))
+}
+
+// stopsCopy may be called on nil.
+func (l *severedLink) stopsCopy(from, to *node) bool {
+	return l.parts(from, to) || (l != nil && l.a == from && l.b == to)
 }
 
 func (w *World) tellOfLinks() {

@@ -27,6 +27,34 @@ func TestOneCutLinkStopsNoDrainAndNoRepair(t *testing.T) {
 	}
 }
 
+// Node 1 hears node 4, the only spare, but cannot send it a copy.
+func TestALinkThatStopsOnlyCopiesStopsNoDrainAndNoRepair(t *testing.T) {
+	for _, event := range []string{"drain", "kill"} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(event, " ", seed), func(t *testing.T) {
+				w := play(t, seed, threeAndASpare)
+				w.then(t, "sever --node 1,4 --copies")
+				w.setLeader(w.ranges[0], w.nodes[0])
+				w.then(t, "run 5s\n%s --node 3", event)
+				if !w.runUntil(10*time.Minute, func() bool { return w.nodes[2].replicas == 0 }) {
+					t.Fatal("node 3 still has its replica")
+				}
+				w.then(t, "run 1m\nexpect still --for 1h")
+			})
+		}
+	}
+}
+
+func TestATargetThatTakesNoCopySeldomMovesTheLead(t *testing.T) {
+	w := play(t, 1, threeAndASpare)
+	w.then(t, "sicken --node 4 --stalled\nkill --node 3\nrun 1m")
+	before := w.ranges[0].term
+	w.then(t, "run 1h")
+	if moves := w.ranges[0].term - before; moves == 0 || moves > 2 {
+		t.Errorf("the lead moved %d times in an hour", moves)
+	}
+}
+
 func TestBalanceComesToRestBesideACutLink(t *testing.T) {
 	for seed := range uint64(5) {
 		w := play(t, seed, "cluster --nodes 3 --racks 3 --ranges 24 --uneven 0 --load 0")

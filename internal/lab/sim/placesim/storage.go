@@ -362,7 +362,7 @@ func (w *World) advanceCopies() {
 			w.paused = append(w.paused, c)
 		}
 		var rate int64
-		if !over && !c.to.stalled && !w.severed.parts(c.from, c.to) {
+		if !over && !c.to.stalled && !w.severed.stopsCopy(c.from, c.to) {
 			rate = min(w.linkBytesPerS(c.from)/int64(c.from.out.copies),
 				w.linkBytesPerS(c.to)/int64(c.to.in.copies))
 			if c.limitBytesPerS > 0 {
