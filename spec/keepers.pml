@@ -67,13 +67,15 @@ inline tryRecovery() {
 	if
 #ifdef OLD_MOST_KEEPERS
 	:: BOTH(newest, SUFFICE, answered) || (COUNT(survivors) >= 2 && BOTH(newest, SHOW, answered)) ->
+#elif defined(TRUSTS_BESIDE_NAMED)
+	:: BOTH(newest, SUFFICE, answered) || BOTH(newest, SHOW, answered) ->
 #else
 	:: BOTH(newest, SUFFICE, answered) ->
 #endif
 		/* A recovery without sound members outlasts an old keeper only if none is given up. */
 		REQUIRE(nothingIsMissed, newest >= settled ||
 			(hasOldKeeper && gone != 0 && (COUNT(survivors) < 2 || hasOldMember)))
-	:: else -> /* The operator names the silent keepers, and every range waits for them. */
+	:: else -> /* The operator names the silent keepers. Ranges wait, and the roll is not trusted. */
 		REQUIRE(someWitnessKnows, newest >= settled || hasOldKeeper || (unheard & knowing) != 0)
 	fi
 }

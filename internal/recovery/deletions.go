@@ -13,6 +13,6 @@ import (
 // only a complete log will do.
 func (s Survey) keepsProtections(state leadership.State, c rollCall) bool {
 	digest, err := placement.ProtectionsDigest(state.Records)
-	agreesWithRoll := err == nil && c.IsConclusive && digest == c.newest.Protections
+	agreesWithRoll := err == nil && c.missesNoRoll() && digest == c.newest.Protections
 	return agreesWithRoll || s.checkLosesNothing(state, c) == nil
 }

@@ -65,15 +65,18 @@ func (s Survey) checkTwoClocks(walls []int64) error {
 func formatMillis(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }
 
 // withoutPlantedWrites returns the nodes' answers, but for the writes that would stop the command
-// and that the oracle has denied. That needs an operator who has named a thief, since the oracle
-// also denies true writes once an earlier restore has set it back.
-func (s Survey) withoutPlantedWrites(p *Plan, knownMillis int64) map[string]*pdext.RecoveryInfo {
+// and that the oracle or the roll of most keepers denies. That needs an operator who has named a
+// thief, since the oracle also denies true writes once an earlier restore has set it back, and so
+// does a roll that is not the last.
+func (s Survey) withoutPlantedWrites(
+	p *Plan, call rollCall, knownMillis int64,
+) map[string]*pdext.RecoveryInfo {
 	nodes := maps.Clone(s.Nodes)
 	var victims []string
 	for _, addr := range slices.Sorted(maps.Keys(s.Holders)) {
 		n := *nodes[addr]
 		isAhead := timestamp.Timestamp(n.Timestamp).Millis() > knownMillis+securedMillis
-		isDenied := n.Issued != 0 && n.Issued < n.Timestamp
+		isDenied := (n.Issued != 0 || call.mayBoundTime()) && n.Issued < n.Timestamp
 		if len(s.Ignored) > 0 && isAhead && isDenied {
 			n.Timestamp = n.Issued
 			nodes[addr] = &n

@@ -21,7 +21,7 @@ import (
 
 const (
 	marginMillis = leadership.FloorMarginMillis
-	// Without a conclusive roll, the floor is a guess from the clocks, with a margin for their
+	// If a roll may be missing, the floor is a guess from the clocks, with a margin for their
 	// error. If timestamps began that far ahead, they would have used up the margin of the next
 	// recovery, which may hear nothing of this one. So the generation begins guessWait later, and
 	// only the usual 3 s ahead of its clock. That allows for clocks that are 10 s slow. See
@@ -73,6 +73,8 @@ type Plan struct {
 	Wait time.Duration `json:"wait_ns"`
 	// wallMillis is the time that the wall clocks agree on.
 	wallMillis int64
+	// rolledMillis is the time of the newest roll, or zero.
+	rolledMillis int64
 	// writtenMillis is the latest time of a storage node's that was believed, and writtenAddr is
 	// that node's address.
 	writtenMillis int64
@@ -258,13 +260,14 @@ func (s Survey) plan(
 	}
 	p.HasRoll = call.hasRoll()
 	p.IsBounded = call.boundsTime()
+	p.rolledMillis = call.newest.ClockMillis
 	e := evidence{walls: walls}
 	e.addState(state)
 	s.Nodes = maps.Clone(s.Nodes)
 	call.weigh(&e, s.Nodes)
 	s.weighMembers(&p, &e)
 	membersMillis := e.clockMillis
-	if err := s.weighNodes(&p, &e); err != nil {
+	if err := s.weighNodes(&p, &e, call); err != nil {
 		return Plan{}, err
 	}
 	wallMillis := p.weighClocks(e.walls, call)
@@ -290,7 +293,7 @@ func (s Survey) plan(
 	}
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
-	if !call.IsConclusive {
+	if !call.missesNoRoll() {
 		p.Wait += guessWait
 		clockMillis += guessWait.Milliseconds()
 	}
@@ -404,13 +407,13 @@ func (s Survey) weighMembers(p *Plan, e *evidence) {
 
 // weighNodes adds what the storage nodes have said to the evidence, as far as it can be believed.
 // It fails if the only nodes that have answered are of another cluster.
-func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
+func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) {
 	e.walls = append(e.walls, s.nodeClocks()...)
 	if err := s.checkTwoClocks(e.walls); err != nil {
 		return err
 	}
 	knownMillis := max(e.clockMillis, agreedMillis(e.walls))
-	s.Nodes = s.withoutPlantedWrites(p, knownMillis)
+	s.Nodes = s.withoutPlantedWrites(p, call, knownMillis)
 	if err := s.checkWrites(p.Cluster, knownMillis); err != nil {
 		return err
 	}

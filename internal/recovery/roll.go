@@ -177,7 +177,8 @@ type rollCall struct {
 	witnesses []uint64
 	// unread are the witnesses and the ignored keepers. A leader will read their rolls.
 	unread []uint64
-	// needsNames says that the silent keepers could be the only ones that a removal has left.
+	// needsNames says that the silent keepers could be the only ones that have a later roll: the
+	// others may have old disks, or a removal or an earlier recovery may have excused them.
 	needsNames bool
 	// unbelieved says, for each keeper that has answered in vain, why that was and what to do.
 	unbelieved map[uint64]string
@@ -191,8 +192,16 @@ type rollCall struct {
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
 
+// missesNoRoll says that no later roll was settled. Naming a keeper cannot make that true, since it
+// says nothing of what is on that keeper's disk.
+func (c rollCall) missesNoRoll() bool { return c.IsConclusive && !c.needsNames }
+
+// mayBoundTime says that the horizon bounds time, unless a keeper that has answered lacks a roll
+// that the silent ones have.
+func (c rollCall) mayBoundTime() bool { return c.IsConclusive && !c.newest.FloorWasGuessed }
+
 // boundsTime says that no timestamp of any generation is above the horizon.
-func (c rollCall) boundsTime() bool { return c.IsConclusive && !c.newest.FloorWasGuessed }
+func (c rollCall) boundsTime() bool { return c.mayBoundTime() && c.missesNoRoll() }
 
 // callRoll brings the state up to date by the newest roll, and judges the keepers' answers.
 func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err error) {
@@ -425,9 +434,11 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		p.State.Records = records
 	}
 	if c.hasRoll() {
-		// A floor above the writes of every node makes up for an earlier guess.
+		// A floor above the writes of every node makes up for an earlier guess. A floor that had
+		// the clocks and most keepers behind it leaves no mark, or one dead keeper would make
+		// later recoveries, even unattended ones, depend on the clocks.
 		hasHeardAll := c.IsConclusive && s.hasHeardEveryNode(p.State)
-		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
+		c.newest.FloorWasGuessed = !c.mayBoundTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
 		p.State.Records = roll.WithUnread(p.State.Records, c.newest, c.unread)
 	}

@@ -15,10 +15,14 @@ const maxBehindStoredMillis = 60 * 1000
 //
 // The old group may have given timestamps long after the last one that was stored. A storage node
 // that has read the oracle knows how far those went, and otherwise only the wall clocks bound them.
-// A clock or a reading that is from before the backup, the log or a stored write bounds nothing.
+// A clock or a reading from before the backup, the log, the roll or a stored write bounds nothing.
 func (s Survey) CheckClocks(p Plan) error {
 	storedMillis := p.SourceTime.UnixMilli()
 	storedIn := p.Source
+	if p.rolledMillis > storedMillis {
+		storedMillis = p.rolledMillis
+		storedIn = "the roll"
+	}
 	var ifItLies string
 	if p.writtenMillis > storedMillis {
 		storedMillis = p.writtenMillis

@@ -122,8 +122,7 @@ func (s Survey) checkSwitchedOff(
 		}
 	}
 	// An old group that lacks both the keepers and its reserve stops by itself.
-	stopsByItself := c.IsConclusive && !c.needsNames &&
-		s.endsReserve(c.newest.Members, state.Cluster)
+	stopsByItself := c.missesNoRoll() && s.endsReserve(c.newest.Members, state.Cluster)
 	var doubts, names []string
 	if len(unnamed) > 0 && !stopsByItself {
 		doubts = append(doubts, fmt.Sprintf("the old members (%s) may be serving where this "+

@@ -19,7 +19,7 @@ import (
 
 // checkLosesNothing fails unless the state, which is that of the best log, is complete.
 func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
-	if !c.IsConclusive {
+	if !c.missesNoRoll() {
 		return errors.New("too few storage nodes have shown the roll")
 	}
 	rollGeneration := c.newest.Version.Fence.Generation

@@ -35,7 +35,7 @@ const (
 type Missed struct {
 	// Unread are the keepers that a recovery did not hear, and that no leader has heard since.
 	Unread []uint64 `json:"unread,omitempty"`
-	// Since is the newest roll that a recovery found, if those keepers could have settled a later
+	// Since is the newest roll that a recovery found, if those keepers could hide a later
 	// one. That may have had new keepers, so any node that shows one counts as unread too.
 	Since Version `json:"since,omitzero"`
 	// Removed are the nodes that their rolls have as gone for good, until the log does too.
@@ -73,8 +73,9 @@ func WithUnread(records map[string][]byte, newest Roll, keepers []uint64) map[st
 	}
 	m := MissedFrom(records[MissedKey])
 	m.Unread = sortedSet(append(m.Unread, keepers...))
-	isConclusive := newest.Judge(without(newest.Counted(), keepers), nil).IsConclusive
-	if !isConclusive && m.Since == (Version{}) {
+	verdict := newest.Judge(without(newest.Counted(), keepers), nil)
+	mayHideRoll := !verdict.IsConclusive || len(verdict.Missing) > 0
+	if mayHideRoll && m.Since == (Version{}) {
 		m.Since = newest.Version
 	}
 	records = maps.Clone(records)

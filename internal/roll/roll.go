@@ -158,8 +158,8 @@ type Verdict struct {
 	// Missing are silent keepers. They are listed only if they could hide a later roll, so that the
 	// recovery must wait for them, or for the operator's word that they are switched off.
 	Missing []uint64
-	// IsConclusive says that the other keepers are too few to settle a roll. The horizon then holds
-	// even if those are not switched off.
+	// IsConclusive says that the other keepers are too few to settle a roll. That leaves no room
+	// for old disks, so they may still hide one, unless none would be Missing without being named.
 	IsConclusive bool
 }
 
@@ -172,7 +172,7 @@ func (r Roll) Judge(answered, switchedOff []uint64) Verdict {
 		if len(counted) > 0 && len(silent) >= r.needed(list) {
 			v.IsConclusive = false
 		}
-		// A keeper that is switched off stands in for an old disk, as does one that is excused.
+		// A keeper that is switched off is not waited for, and neither is one that is excused.
 		unnamed := without(silent, switchedOff)
 		if len(unnamed) > mayBeSilent(list) || len(unnamed) >= r.needed(list) {
 			v.Missing = append(v.Missing, unnamed...)

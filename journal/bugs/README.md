@@ -81,6 +81,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [expired-roll-beside-removed-node](expired-roll-beside-removed-node.md): with one name for all nodes and an expired signer, an absent node makes a restore forget a revocation.
 - [expired-signer-forgets-revocation](expired-signer-forgets-revocation.md): a restore after the members' certificates had expired forgot a saved revocation.
 - [hold-of-collected-snapshot](hold-of-collected-snapshot.md): after a restore, `gc hold` accepted a snapshot that had been collected.
+- [off-keeper-beside-old-disk](off-keeper-beside-old-disk.md): a recovery trusted a roll, though a switched-off keeper could hide a later one.
 - [unsaved-hold-is-shown](unsaved-hold-is-shown.md): `meridian gc` showed a hold that a restore then lost unnoticed.
 - [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
 - [lagging-keeper-blocks-expired-recovery](lagging-keeper-blocks-expired-recovery.md): a keeper that lags by seconds blocks a recovery, if the roll's signer has expired.

@@ -1,0 +1,26 @@
+# off-keeper-beside-old-disk: a recovery trusted a roll, though a switched-off keeper could hide a later one
+
+**Status:** fixed.
+
+**Found by** an independent check of recoveries on real processes, by a model.
+
+**How it showed.** Two keepers of three stored a hold. One was then switched off, and the other came back on an old disk. `recover` held no deletions, and the held snapshot was collected. With clocks that were 10 minutes slow, it asked nothing, and timestamps went back by 68 s. Two restores in a row lost a hold with no old disk: the first named two keepers, and the second named the third.
+
+**Cause.** A roll counted as the last if the silent keepers alone could not have settled another. That left no room for the old disks that the promises allow, or for keepers that an earlier recovery had excused. The command did ask for the silent keepers' names, but a name says nothing of what is on a disk.
+
+**Fix.** A plan that needs a keeper named or ignored does not take its roll for the last (`rollCall.missesNoRoll`). It holds deletions, starts above the nodes' stored timestamps, gives the clocks their margin, and refuses clocks that are plainly slow. The roll's own time now counts in that check. The new leader asks every node for a later roll, since that may have had new keepers. An unattended recovery names nobody, and was already refused in these cases.
+
+**Rejected.**
+
+- Doubting the roll only if a keeper has rebooted. The two restores need no reboot.
+- Clearing `IsConclusive`. That would drop the wait for an old group of which the survivors are copies. It would also mark the floor as guessed for later generations, so that their unattended recoveries would need right clocks. And `--ignore-store` would no longer get past a write that a thief planted during the outage.
+
+**Cost.** With up to six keepers, one dead keeper now means `meridian resume --deletions` after a `recover` or `restore`, and a wait of at least 10 s. Most clocks must then be right, and one fast clock of two moves time ahead. A stolen `store` certificate can move it by a minute. A write that is further ahead stops the command until the thief is named.
+
+**What is left.** The disks look the same with and without a hidden roll, so:
+
+- Clocks that are slow by more than the margin, and that nothing stored exposes, can still send timestamps back. So can slow clocks beside `--ignore-store`, which takes a write far ahead of them for the thief's.
+- The safe point may be that of the earlier roll, as the README's known issues say.
+- By reading only: of seven or more keepers, a recovery may do without a few. If an earlier one named all but those few, and the named ones then answer alone, nothing shows the generation in between.
+
+**Tests.** `TestANamedKeeperMayHideALaterRoll` with two mutants, `TestBesideANamedKeeperTheFloorNeedsTheClocks`, `TestBesideANamedKeeperOnlyANamedThiefExplainsAWriteFarAhead`, and `keepers/trusts-beside-named` in Spin.
