@@ -65,8 +65,8 @@ var unguarded = []mutant.Edit{{
 	New:  "var loopCount, _ = 1, ",
 }, {
 	File: "internal/port/rights.go",
-	Old:  "if !caller.Is(roles...) {",
-	New:  "if false {",
+	Old:  "!caller.Is(roles...) {",
+	New:  "false {",
 }, {
 	File: "internal/recovery/plan.go",
 	Old:  "checkDead(cluster uint64) error {",
