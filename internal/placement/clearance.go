@@ -51,8 +51,6 @@ const (
 type clearance struct {
 	// resolves is as in pdext.Clearance.
 	resolves atomic.Bool
-	// rolled is a safe point that a settled roll is known to have.
-	rolled atomic.Uint64
 
 	mu sync.Mutex
 	// cleared is the last safe point for which a search has ended. search is nil between searches.
@@ -98,10 +96,7 @@ func (l *Leader) ReportLocks(
 		// Even the last safe point may be from an entry that the old group never committed.
 		return pdext.Clearance{}, l.Confirm(ctx)
 	}
-	if err := l.awaitRolledSafePoint(ctx, points.Collected); err != nil {
-		return pdext.Clearance{}, err
-	}
-	answer := l.clearance.note(report, spans, points.Collected, l.now())
+	answer := l.clearance.note(report, spans, l.rolledSafePoint(points.Collected), l.now())
 	answer.Unmatched = unmatched
 	answer.Resolves = l.clearance.resolves.Load()
 	answer.KeepFrom, err = l.oldestNeededOutcome(report)

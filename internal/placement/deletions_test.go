@@ -77,13 +77,21 @@ func TestNodesCollectOnlyAtASafePointThatTheRollHas(t *testing.T) {
 	s.keepersAreAway.Store(true)
 	point, err := s.leader.RaiseSafePoint(s.ctx, uint64(s.now()))
 	labtest.Must(t, err)
-	if told, _ := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1}); told.Searching != 0 {
-		t.Errorf("a collection begins that a restore would not know of: %+v", told)
+	searchedWith := func(ledger roll.Ledger) uint64 {
+		encoded, _ := json.Marshal(ledger)
+		records := map[string][]byte{roll.LedgerKey: encoded}
+		labtest.Must(t, s.members[0].Term().Commit(s.ctx, records))
+		told, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1})
+		labtest.Must(t, err)
+		return told.Searching
 	}
-	s.keepersAreAway.Store(false)
-	told, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1})
-	if err != nil || told.Searching != point {
-		t.Errorf("no collection begins once the keepers are back: %+v (%v)", told, err)
+	if searchedWith(roll.Ledger{Latest: roll.Roll{SafePoint: point}}) != 0 {
+		t.Error("a collection begins that a restore would not know of")
+	}
+	// On slow disks the next roll is always under way, and the safe point is always ahead of it.
+	lagging := roll.Ledger{Latest: roll.Roll{SafePoint: point}, FormerSafePoint: point - 1}
+	if got := searchedWith(lagging); got != point-1 {
+		t.Errorf("the search is for %d, and the settled roll has %d", got, point-1)
 	}
 }
 

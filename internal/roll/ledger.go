@@ -22,6 +22,8 @@ type Ledger struct {
 	IsInherited bool `json:"is_inherited,omitempty"`
 	// FormerProtections are those of the last roll that was settled before Latest, if known.
 	FormerProtections string `json:"former_protections,omitempty"`
+	// FormerSafePoint is that roll's too.
+	FormerSafePoint uint64 `json:"former_safe_point,omitempty"`
 }
 
 // LedgerIn returns the zero Ledger and false if the log has none.
@@ -60,6 +62,14 @@ func (l Ledger) SettledProtections() string {
 	return l.FormerProtections
 }
 
+// SettledSafePoint is that of the last roll that was settled, or zero if that is not known.
+func (l Ledger) SettledSafePoint() uint64 {
+	if l.IsSettled {
+		return l.Latest.SafePoint
+	}
+	return l.FormerSafePoint
+}
+
 // Quorums returns those of the last settled roll's keepers, and of the latest roll's.
 func (l Ledger) Quorums() []outage.Quorum {
 	return []outage.Quorum{l.Latest.quorum(l.settledKeepers()), l.Latest.quorum(l.Latest.Keepers)}
@@ -78,6 +88,7 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 	}
 	published := Ledger{
 		Latest: next, IsInherited: l.IsInherited, FormerProtections: l.SettledProtections(),
+		FormerSafePoint: l.SettledSafePoint(),
 	}
 	return map[string][]byte{
 		LedgerKey:             encode(published),
