@@ -20,9 +20,10 @@ type Ledger struct {
 	// IsInherited says that the generation has yet to settle a roll. The recovery could not tell
 	// whether the one that it found was settled, so both of that one's lists stay until then.
 	IsInherited bool `json:"is_inherited,omitempty"`
-	// FormerProtections are those of the last roll that was settled before Latest, if known.
+	// FormerProtections are those of the last roll that was settled before Latest, if known, and
+	// if every roll since has had the same. A recovery may go by any of those rolls.
 	FormerProtections string `json:"former_protections,omitempty"`
-	// FormerSafePoint is that roll's too.
+	// FormerSafePoint is that of the last roll that was settled before Latest, if known.
 	FormerSafePoint uint64 `json:"former_safe_point,omitempty"`
 }
 
@@ -54,7 +55,7 @@ func (l Ledger) settledKeepers() []uint64 {
 }
 
 // SettledProtections are those of the last roll that was settled. They are empty if that is not
-// known, as after a recovery or under an earlier release.
+// known, as after a recovery or under an earlier release, or if a later roll has had others.
 func (l Ledger) SettledProtections() string {
 	if l.IsSettled {
 		return l.Latest.Protections
@@ -87,8 +88,10 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 		horizon.Voters = nil // Until this roll is settled, a recovery may go by either list.
 	}
 	published := Ledger{
-		Latest: next, IsInherited: l.IsInherited, FormerProtections: l.SettledProtections(),
-		FormerSafePoint: l.SettledSafePoint(),
+		Latest: next, IsInherited: l.IsInherited, FormerSafePoint: l.SettledSafePoint(),
+	}
+	if next.Protections == l.SettledProtections() {
+		published.FormerProtections = next.Protections
 	}
 	return map[string][]byte{
 		LedgerKey:             encode(published),
