@@ -118,6 +118,40 @@ func TestAKeeperWithAnOlderExpiredRollHasAnswered(t *testing.T) {
 	})
 }
 
+func TestKeepersThatWentDownOneByOneBearOutTheLoggedRoll(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// ahead has how far the roll of each keeper that has one is ahead of the backup's.
+		ahead     map[string]int
+		isBounded bool
+	}{
+		{"earlier rolls", map[string]int{"1": -3, "2": -2, "3": -1}, true},
+		{"up to the logged roll", map[string]int{"1": -2, "2": -1, "3": 0}, true},
+		{"one later roll", map[string]int{"1": -2, "2": -1, "3": 1}, false},
+		{"one name", map[string]int{"3": -1}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newKeepers(t)
+			saved := backup
+			saved.Records = roll.Inherit(backup, k.roll, nil)
+			for _, n := range k.Nodes {
+				n.Kept = nil
+			}
+			for addr, ahead := range c.ahead {
+				kept := k.roll
+				kept.Version.Serial = uint64(int(kept.Version.Serial) + ahead)
+				k.give(t, addr, k.authority.Identity(trust.Member, "a"), kept)
+			}
+			time.Sleep(untilExpiry)
+			p, err := k.Restoration(saved, members, now)
+			_, isRefused := errors.AsType[*MayStillRunError](err)
+			if p.IsBounded != c.isBounded || isRefused == c.isBounded {
+				t.Errorf("with %s, it is %v that time is bounded (%v)", c.name, p.IsBounded, err)
+			}
+		})
+	}
+}
+
 func TestAnExpiredRollOfOneNameCountsBesideARemovedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := newKeepers(t)

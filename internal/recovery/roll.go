@@ -107,6 +107,19 @@ func (s Survey) showsNothingAfter(known roll.Roll, kept pdext.KeptRoll) bool {
 		!known.Version.Before(r.Version)
 }
 
+// keepRollsUpTo says whether the nodes bear out that a roll of this one's generation was committed,
+// although no two may have the same, as when they went down one by one.
+func (s Survey) keepRollsUpTo(logged roll.Roll) bool {
+	var addrs []string
+	for addr, n := range s.Nodes {
+		if n != nil && n.Cluster == logged.Cluster && n.Kept != nil &&
+			s.showsNothingAfter(logged, *n.Kept) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return len(addrs) > 0 && s.areBorneOut(logged.Cluster, addrs)
+}
+
 // signerOf returns nil without TLS.
 func signerOf(signed []byte) *x509.Certificate {
 	parsed, err := statement.Parse(signed)
@@ -231,6 +244,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			return c, err
 		}
 	}
+	isAnyKept := len(rolls) > 0 || s.keepRollsUpTo(c.newest)
 	var answered, sound []uint64
 	var ages []time.Duration
 	c.unbelieved = map[uint64]string{}
@@ -245,7 +259,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept = *n.Kept
 		}
 		r, isTrue := rolls[addr]
-		if !isTrue && len(rolls) > 0 && s.showsNothingAfter(c.newest, kept) {
+		if !isTrue && isAnyKept && s.showsNothingAfter(c.newest, kept) {
 			kept.Signed = nil
 		}
 		isImpostor := !s.isNodeOf(*state, addr)
@@ -301,7 +315,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	c.needsNames = len(c.newest.Judge(answered, nil).Missing) > 0
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
-	c.IsConclusive = c.IsConclusive && len(rolls) > 0
+	c.IsConclusive = c.IsConclusive && isAnyKept
 	c.IsConclusive = c.IsConclusive && !s.isAbandoned(c.newest, source)
 	return c, nil
 }

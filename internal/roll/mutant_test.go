@@ -141,7 +141,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"internal/roll/ledger.go", "horizon.Voters = nil",
 			"horizon.Voters = horizonOf(next).Voters"},
 		{"a roll that nobody kept binds", inSim, "TestARollThatNoKeeper", "has recovered beside",
-			surveyGo, "c.IsConclusive && len(rolls) > 0", "c.IsConclusive"},
+			surveyGo, "c.IsConclusive && isAnyKept", "c.IsConclusive"},
 		{"any old log ends the reserve", inSim, "TestTheReserveOutlastsSeconds", "no answer",
 			canvassGo, "case isUnanimous:", "case isUnanimous && false:"},
 		{"no old log ends the reserve", inSim, "TestARollbackIntoTheReserve", `P\d`,

@@ -83,8 +83,10 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [hold-of-collected-snapshot](hold-of-collected-snapshot.md): after a restore, `gc hold` accepted a snapshot that had been collected.
 - [off-keeper-beside-old-disk](off-keeper-beside-old-disk.md): a recovery trusted a roll, though a switched-off keeper could hide a later one.
 - [unsaved-hold-is-shown](unsaved-hold-is-shown.md): `meridian gc` showed a hold that a restore then lost unnoticed.
+- [undone-lifetime-is-shown-as-saved](undone-lifetime-is-shown-as-saved.md): `meridian gc` showed collection as off, and a restore turned it on unnoticed.
 - [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
 - [lagging-keeper-blocks-expired-recovery](lagging-keeper-blocks-expired-recovery.md): a keeper that lags by seconds blocks a recovery, if the roll's signer has expired.
+- [staggered-keepers-block-expired-recovery](staggered-keepers-block-expired-recovery.md): keepers that went down one by one blocked a recovery, if the roll's signer had expired.
 - [operators-told-what-is-not-so](operators-told-what-is-not-so.md): commands and the manual misled an operator during recoveries and changes of members.
 - [rebuild-overlooks-forgotten-notaries](rebuild-overlooks-forgotten-notaries.md): after a restore had undone finalizing, a rebuild skipped its check of notaries.
 - [restore-locks-directory-late](restore-locks-directory-late.md): `restore` found its directory in use only after the keepers had promised.
