@@ -350,6 +350,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [adopted-move-in-rack](adopted-move-in-rack.md): after a failover, a move within a rack gave that rack two voters of four.
 - [batch-reads-keep-node-hot](batch-reads-keep-node-hot.md): a range that is read in batches is split at its edge, and its node stays hot.
 - [compressed-move](compressed-move.md): ranges that compress well are never repaired or drained.
+- [copy-breaks-new-zone-counts](copy-breaks-new-zone-counts.md): a copy in flight breaks the `--zones` counts of a new rule.
 - [copy-goes-on-to-full-node](copy-goes-on-to-full-node.md): the planner kept a copy going to a node that had filled up.
 - [copy-grants](copy-grants.md): the grants for copies can keep a repair from finishing.
 - [copy-to-excluded-node-gets-vote](copy-to-excluded-node-gets-vote.md): a copy goes on to a node that a new rule excludes.
@@ -366,6 +367,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [drain-stalls-at-end-of-cut-link](drain-stalls-at-end-of-cut-link.md): a drain can stall if a hard spread leaves only nodes that a cut link parts.
 - [drain-stalls-beside-large-zone](drain-stalls-beside-large-zone.md): a silent zone that has most of the nodes stops drains in the other zones.
 - [drain-stalls-beside-zone-in-maintenance](drain-stalls-beside-zone-in-maintenance.md): while a zone is off under maintenance, drains in other zones move nothing.
+- [drain-takes-down-node-that-rule-needs](drain-takes-down-node-that-rule-needs.md): a drain removes a rebooting node that a new rule needs.
 - [drain-takes-node-that-rule-needs](drain-takes-node-that-rule-needs.md): a drain removes a node that a new rule still needs.
 - [early-repair](early-repair.md): a range whose last copies are at risk is repaired before `repair_wait` is over.
 - [ended-copy-adopted](ended-copy-adopted.md): after a failover, a copy that had ended could be granted again beyond a budget.

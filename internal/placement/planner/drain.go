@@ -104,10 +104,14 @@ func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
 // have no replica there yet, and so make no demand.
 func (p *Planner) checkPlacesWithout(leaving []rangemap.NodeID) error {
 	isLeaving := func(n *node) bool { return slices.Contains(leaving, n.ID) }
+	// A node that has only just fallen silent may return, unless it is drained.
+	isGivenUpEarly := func(n *node) bool {
+		return isLeaving(n) && n.wanted() && p.now < n.HeardAt+p.repairWait()
+	}
 	for _, r := range p.rules {
 		isOut := func(n *node) bool {
 			canHoldNothing := n.Totals.Replicas == 0 && p.fullness(n) >= roomyDisk
-			return canHoldNothing || n.losesReplicasUnder(r) || !r.allows(n)
+			return canHoldNothing || (n.losesReplicasUnder(r) && !isGivenUpEarly(n)) || !r.allows(n)
 		}
 		for _, q := range p.quotasAmong(r, slices.DeleteFunc(slices.Clone(p.nodes.all), isOut)) {
 			before := len(r.roomByPlace(q.nodes, usableBytes))

@@ -131,6 +131,24 @@ func (p *Planner) wouldBreakSpread(r *rangemap.Range, m *move) bool {
 	return p.addsClash(r, m.To, p.leaverOf(r, m))
 }
 
+// wouldBreakZoneCounts says that a copy would take a live replica from a zone that needs it, to one
+// that has its count. A repair may do so, and a merge would only choose the same target again.
+func (p *Planner) wouldBreakZoneCounts(r *rangemap.Range, m *move) bool {
+	rule := p.rules.at(r.Start)
+	if len(rule.Zones) == 0 || m.Reason.Cause.urgent() || m.Into != 0 {
+		return false
+	}
+	c := p.countVoters(r)
+	c.voters++
+	if !p.hasSurplus(r, c) {
+		return false
+	}
+	leaver, _ := r.On(p.leaverOf(r, m))
+	staying := p.votersBut(r, leaver.Node, m.To)
+	return !p.isMissed(r, leaver) && rule.zoneIsFull(p.node(m.To), staying) &&
+		!rule.zoneIsFull(p.node(leaver.Node), staying)
+}
+
 // takesDomainOfFrom says that a copy keeps the rule's Spread only if From goes. The two are then
 // swapped even if the range has too few voters.
 func (p *Planner) takesDomainOfFrom(r *rangemap.Range, m *move) bool {

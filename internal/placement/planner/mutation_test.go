@@ -130,8 +130,6 @@ func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
 		{"counts in the penalty", "zonecounts.go",
 			"penalty -= pairPenalty[0] * n.countInZone(others)", "",
 			"TestZonesGetTheirCounts", "not placed"},
-		{"counts in a drain", "target.go", "v.keepsCounts && n.zone != v.from.zone", "false",
-			"TestADrainDoesNotExceed", "not placed"},
 		{"several values", "rules.go", "r.RequireAny.Admit(n.Labels)", "true",
 			"TestARuleAllowsSeveralValues", "not placed"},
 		{"leaders in an outage", "need.go", `if lead.Kind != "" {`,
@@ -192,4 +190,14 @@ func TestRemovedRespectForOrdersIsCaught(t *testing.T) {
 			mutant.Caught(t, "./internal/lab/sim/placesim", c.test, c.harm, edit)
 		})
 	}
+}
+
+// The counts are looked at when a target is chosen, and again while its copy runs.
+func TestRemovedZoneCountsOfADrainAreCaught(t *testing.T) {
+	const dir = "internal/placement/planner/"
+	mutant.Caught(t, "./internal/lab/sim/placesim", "TestADrainDoesNotExceed", "not placed",
+		mutant.Edit{
+			File: dir + "target.go", Old: "v.keepsCounts && n.zone != v.from.zone", New: "false",
+		},
+		mutant.Edit{File: dir + "supervise.go", Old: "p.wouldBreakZoneCounts(r, m)", New: "false"})
 }

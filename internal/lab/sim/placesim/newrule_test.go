@@ -47,3 +47,36 @@ func TestADrainLeavesTheNodesThatANewRuleNeeds(t *testing.T) {
 		w.expectDrainRefused(t, 4, "would have only")
 	}
 }
+
+func TestADrainLeavesANodeThatANewRuleNeedsWhileItMayReturn(t *testing.T) {
+	w := play(t, 1, threeAndASpare)
+	w.then(t, "set --paused\nrule --replicas 4\nrun 10s\nkill --node 4\nrun 20s")
+	w.expectDrainRefused(t, 4, "would have only")
+	w.then(t, "run 1h")
+	if _, err := w.coordinator.planner.CheckDrain(4); err != nil {
+		t.Errorf("the drain of an empty node that is long dead gives %v", err)
+	}
+}
+
+// The range is on nodes 1 and 3 in the zone z1, and on node 2 in z2. Node 4 is in z2, too.
+func TestACopyGoesOnOnlyIfItKeepsANewRulesZoneCounts(t *testing.T) {
+	for _, c := range []struct {
+		zones  string
+		from   int
+		goesOn bool
+	}{{"z1=2,z2=1", 3, false}, {"z1=2,z2=1", 2, true}, {"z1=1,z2=2", 3, true}} {
+		w := play(t, 1, `cluster --nodes 3 --racks 3 --zones 2 --ranges 1 --load 0 --uneven 0
+			set --paused --target 1,1000
+			add --new-racks 1
+			run 1m`)
+		w.then(t, "request add-learner --range 1 --from %d --to 4", c.from)
+		w.awaitTick(t, "the copy", func() bool { return len(w.copies) > 0 })
+		w.then(t, "rule --zones %s\nrun 10m", c.zones)
+		hasArrived := w.nodes[3].replicas == 1
+		hasLeft := w.nodes[c.from-1].replicas == 0
+		if hasArrived != c.goesOn || hasLeft != c.goesOn {
+			t.Errorf("%+v: the copy has arrived: %v, and the old replica has left: %v",
+				c, hasArrived, hasLeft)
+		}
+	}
+}
