@@ -30,3 +30,17 @@ func TestProtectionsThatWereChangedAndChangedBackMustBeSettledAgain(t *testing.T
 		t.Errorf("the settled protections are %q", got)
 	}
 }
+
+func TestASafePointCountsOnlyOnceItsRollIsSettled(t *testing.T) {
+	l := Ledger{Latest: Roll{SafePoint: 10}, IsSettled: true}
+	for _, next := range []uint64{20, 30} {
+		l, _ = LedgerIn(l.publishing(Roll{SafePoint: next}, leadership.State{}))
+		if got := l.SettledSafePoint(); got != 10 {
+			t.Errorf("after an unsettled roll with %d, the settled safe point is %d", next, got)
+		}
+	}
+	l, _ = LedgerIn(l.settling())
+	if got := l.SettledSafePoint(); got != 30 {
+		t.Errorf("after a settled roll with 30, the settled safe point is %d", got)
+	}
+}
