@@ -76,3 +76,38 @@ func TestBesideANamedKeeperOnlyANamedThiefExplainsAWriteFarAhead(t *testing.T) {
 		t.Errorf("the floor is %d ms from the horizon (%v)", p.Timestamp.Millis()-horizon, err)
 	}
 }
+
+func TestBesideANamedKeeperNoReadingOfTheOracleExcusesSlowClocks(t *testing.T) {
+	for _, isRestore := range []bool{true, false} {
+		k, plan := besideNamedKeeper(t, isRestore)
+		for _, m := range k.Members {
+			if m != nil {
+				m.WallMillis = now - hour/6
+			}
+		}
+		k.Nodes["1"].WallMillis = now - hour/6
+		cutOff := k.Nodes["2"]
+		cutOff.WallMillis = now - hour/6
+		cutOff.Timestamp = node(now, now).Timestamp
+		cutOff.Issued = node(now, now+hour).Timestamp
+		p, err := plan()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if k.CheckClocks(p) == nil {
+			t.Errorf("a plan from %s rests on clocks that are far behind the roll", p.Source)
+		}
+	}
+}
+
+// The group's time is ahead of the clocks, and only the roll and the nodes know that.
+func TestBesideANamedKeeperTheRollVouchesForWritesUpToItsHorizon(t *testing.T) {
+	k, plan := besideNamedKeeper(t, true)
+	for _, addr := range []string{"1", "2"} {
+		k.Nodes[addr].WallMillis = now - hour/6
+		k.Nodes[addr].Timestamp = node(now, horizon).Timestamp
+	}
+	if p, err := plan(); err != nil || p.Timestamp.Millis() <= horizon {
+		t.Errorf("the floor is %d ms from the horizon (%v)", p.Timestamp.Millis()-horizon, err)
+	}
+}

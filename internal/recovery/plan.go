@@ -75,6 +75,8 @@ type Plan struct {
 	wallMillis int64
 	// rolledMillis is the time of the newest roll, or zero.
 	rolledMillis int64
+	// mayLackRoll says that the silent keepers could be the only ones that have a later roll.
+	mayLackRoll bool
 	// writtenMillis is the latest time of a storage node's that was believed, and writtenAddr is
 	// that node's address.
 	writtenMillis int64
@@ -261,6 +263,7 @@ func (s Survey) plan(
 	p.HasRoll = call.hasRoll()
 	p.IsBounded = call.boundsTime()
 	p.rolledMillis = call.newest.ClockMillis
+	p.mayLackRoll = p.HasRoll && call.needsNames
 	e := evidence{walls: walls}
 	e.addState(state)
 	s.Nodes = maps.Clone(s.Nodes)
@@ -324,13 +327,13 @@ func (s Survey) plan(
 		return Plan{}, err
 	}
 	s.noteOmissions(&p)
-	p.noteLosses(call, s.isRestore)
+	p.noteLosses(s.isRestore)
 	return p, nil
 }
 
-func (p *Plan) noteLosses(call rollCall, isRestore bool) {
+func (p *Plan) noteLosses(isRestore bool) {
 	since := p.SourceTime.Format(time.RFC3339)
-	if p.HasRoll && call.needsNames {
+	if p.mayLackRoll {
 		p.caveat("Changes to rules, settings, safe points, members and storage nodes' states "+
 			"after %s may be lost. A certificate that only the silent storage nodes know as "+
 			"revoked is accepted until they are back.", since)
@@ -412,7 +415,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) 
 	if err := s.checkTwoClocks(e.walls); err != nil {
 		return err
 	}
-	knownMillis := max(e.clockMillis, agreedMillis(e.walls))
+	knownMillis := max(e.clockMillis, agreedMillis(e.walls), p.rolledMillis)
 	s.Nodes = s.withoutPlantedWrites(p, call, knownMillis)
 	if err := s.checkWrites(p.Cluster, knownMillis); err != nil {
 		return err

@@ -16,6 +16,8 @@ const maxBehindStoredMillis = 60 * 1000
 // The old group may have given timestamps long after the last one that was stored. A storage node
 // that has read the oracle knows how far those went, and otherwise only the wall clocks bound them.
 // A clock or a reading from before the backup, the log, the roll or a stored write bounds nothing.
+// Nor does any reading if a later roll may be hidden: a node that missed that roll because it was
+// cut off has a reading that is just as old.
 func (s Survey) CheckClocks(p Plan) error {
 	storedMillis := p.SourceTime.UnixMilli()
 	storedIn := p.Source
@@ -38,7 +40,7 @@ func (s Survey) CheckClocks(p Plan) error {
 	}
 	for _, n := range s.Nodes {
 		hasRead := n != nil && n.Cluster == p.Cluster && n.Issued != 0
-		if hasRead && timestamp.Timestamp(n.Timestamp).Millis() >= leastMillis {
+		if hasRead && !p.mayLackRoll && timestamp.Timestamp(n.Timestamp).Millis() >= leastMillis {
 			return nil
 		}
 	}

@@ -17,10 +17,15 @@
 
 **Cost.** With up to six keepers, one dead keeper now means `meridian resume --deletions` after a `recover` or `restore`, and a wait of at least 10 s. Most clocks must then be right, and one fast clock of two moves time ahead. A stolen `store` certificate can move it by a minute. A write that is further ahead stops the command until the thief is named.
 
+**Two faults of that fix**, found by a second independent check on real processes, by a model:
+
+- Under TLS, one dead keeper stopped the restore of a group whose time was 10 minutes ahead of right clocks, and no flag helped. The nodes' timestamps now counted, but were judged against the backup and the clocks alone, so honest nodes passed for thieves. They are now judged against the roll's time too. That gives a thief nothing new, since the floor is above the roll's horizon anyway. Such a restore needs `--accept-slow-clocks`.
+- A keeper that had been cut off waived the check of the clocks with its last reading of the oracle, which was as old as its roll. With clocks that were 10 minutes slow, timestamps went back by 33 s. No reading now waives the check if a keeper must be named. A limit on the reading's age was rejected, since a shorter cut would pass it. The waiver stays elsewhere, because [the remedy for `writes-ahead`](restore-slow-clocks.md) rests on it, and the manual now states it.
+
 **What is left.** The disks look the same with and without a hidden roll, so:
 
 - Clocks that are slow by more than the margin, and that nothing stored exposes, can still send timestamps back. So can slow clocks beside `--ignore-store`, which takes a write far ahead of them for the thief's.
 - The safe point may be that of the earlier roll, as the README's known issues say.
 - By reading only: of seven or more keepers, a recovery may do without a few. If an earlier one named all but those few, and the named ones then answer alone, nothing shows the generation in between.
 
-**Tests.** `TestANamedKeeperMayHideALaterRoll` with two mutants, `TestBesideANamedKeeperTheFloorNeedsTheClocks`, `TestBesideANamedKeeperOnlyANamedThiefExplainsAWriteFarAhead`, and `keepers/trusts-beside-named` in Spin.
+**Tests.** `TestANamedKeeperMayHideALaterRoll` with two mutants, `TestBesideANamedKeeperTheFloorNeedsTheClocks`, `TestBesideANamedKeeperOnlyANamedThiefExplainsAWriteFarAhead`, `TestBesideANamedKeeperTheRollVouchesForWritesUpToItsHorizon`, `TestBesideANamedKeeperNoReadingOfTheOracleExcusesSlowClocks`, and `keepers/trusts-beside-named` in Spin.
