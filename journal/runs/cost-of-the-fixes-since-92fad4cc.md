@@ -1,8 +1,22 @@
 # What the fixes since 92fad4cc cost
 
-Neither timestamps nor transfers show a cost beyond the noise. An earlier timing had transfers slower by 10% or more, and that did not repeat.
+Neither timestamps, failovers nor transfers show a cost beyond the noise. An earlier timing had transfers slower by 10% or more, and that did not repeat.
 
 The two commits ran alternately, three or four times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all the runs, in ms. Every answer was checked, and none was wrong.
+
+## At cb7c0ec1
+
+The loads were as in the sections below, with timestamps for 4 s.
+
+| wait | 92fad4cc | cb7c0ec1 |
+|---|---|---|
+| Our client, p99 | 2.3, 2.2, 2.3 | 2.1, 2.2, 2.1 |
+| The polled client, p99 | 3.2, 3.1, 2.8 | 2.7, 3.0, 1.8 |
+| PD's client, p99 | 9.3, 5.7, 5.7 | 8.4, 7.6, 5.4 |
+| A transfer, median | 20.2, 19.1, 19.8 | 18.6, 22.0, 18.9 |
+| A transfer, p99 | 62, 61, 63 | 55, 65, 51 |
+| The leader is killed, worst stall | 18.4, 22.4, 20.1 | 20.7, 19.3, 19.0 |
+| The leader is frozen, worst stall | 17.1, 17.2, 19.4 | 17.8, 17.1, 17.5 |
 
 ## At be794795
 
