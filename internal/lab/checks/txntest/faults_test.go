@@ -386,18 +386,24 @@ func TestGCSparesATransactionThatBeganAtTheSafePoint(t *testing.T) {
 
 func TestGCSparesATransactionThatAHoldProtects(t *testing.T) {
 	t.Parallel()
+	// PD's protocol also gives the second name to the safe point itself, if there is no hold.
+	for _, name := range []string{"nightly", "gc_worker"} {
+		t.Run(name, func(t *testing.T) { collectBesideHold(t, name) })
+	}
+}
+
+func collectBesideHold(t *testing.T, name string) {
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
 	admin := labtest.DB(t, c)
 	held := put(t, admin, []byte("a"), "1")
-	// PD's protocol also gives this name to the safe point itself, if there is no hold.
-	awaitGC(t, c, "gc_worker", "hold", "gc_worker", fmt.Sprint(uint64(held)), "--for", "1h")
+	awaitGC(t, c, name, "hold", name, fmt.Sprint(uint64(held)), "--for", "1h")
 	finish := stallCommit(t, c, []byte("b"), []byte("c"))
 	safePoint, err := admin.GC(t.Context(), put(t, admin, []byte("a"), "2"))
 	if err := errors.Join(err, finish()); err != nil || safePoint != held {
 		t.Errorf("the safe point is %d, and the hold %d: %v", safePoint, held, err)
 	}
 
-	awaitGC(t, c, "no service has a hold", "release", "gc_worker") // The first try ends it.
+	awaitGC(t, c, "no service has a hold", "release", name) // The first try ends it.
 	now := put(t, admin, []byte("a"), "3")
 	safePoint, err = admin.GC(t.Context(), now)
 	if err != nil || safePoint <= held {
