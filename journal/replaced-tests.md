@@ -17,7 +17,7 @@ recur:
 
 ## The fuzzer of a session's frames
 
-`FuzzConnection` held every frame to the limit for a caller that asks for no features. After five minutes it found a greeting that asks for more, which is allowed. It now uses the limit that the greeting asks for.
+`FuzzConnection` held every frame to the limit for a caller that asks for no features. After five minutes it found a greeting that asks for more, which is allowed. It now uses the limit that the greeting asks for. A second reader, a model, found that right, but slightly weaker, since it takes the session's word for what was asked.
 
 ## Changes up to a3ea655
 
