@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a model that tried [a corner which had only been read](../runs/second-reading-of-doubt.md#the-corners-tried). It was shown only in the simulator, since it needs a snapshot of a running VM.
+**Found by** a model that tried [a corner which had only been read](../runs/second-reading-of-doubt.md#the-corners-tried). An independent check of the first fix, by another model, showed it on real processes, with ptrace in place of a hypervisor.
 
 **How it showed.** A member was put back by just over 2 s with its memory. Before it heard anyone, its clocks made that time up in 12 to 211 steps. In 5 of the first 20 seeds a deposed leader was confirmed, and in others timestamps went back.
 The simulator's steps take no time. By reading, a real clock would have to run at least twice as fast as it should, and the member would have to be heard again within 1.5 s. No hypervisor was tried.
@@ -24,17 +24,18 @@ The simulator's steps take no time. By reading, a real clock would have to run a
 
 Neither mends the third hole, and the shorter support would no longer outlast an ordinary failover. So both were taken out.
 
-**Fix** (`leadership/solitude.go`). While its clock races, the victim either hears no peer, or hears one that is far ahead.
+**Fix** (`leadership/solitude.go`). While the victim's clock races, no message fits a contact from before the rollback.
 
-- After 0.3 s without any peer, a member's support ends, as after a pause. So it does when a peer's clock is suddenly a second ahead, which no delay can cause.
+- After 0.3 s without such a message, a member's support ends, as after a pause. A leader renews its own only by later answers.
 - That solitude counts as a nap, so its peers end their contacts. It stays in the kept time, unlike a pause, since a member that is cut off keeps the time for the others.
 - A leader grants nothing unless a majority is out of doubt. Without this, seeds 25, 77, 401, 573 and 633 still failed.
 
-A first version left out the time that is excused as short pauses, and so saw no solitude at all.
+A first version left out the time that is excused as short pauses, and so saw no solitude at all. The next let any message end the solitude, and looked for a peer whose clock was far ahead.
+The independent check got round that with a message that echoed a forgotten moment, and with one from a peer that had just restarted. Timestamps went back in 4 runs of 4, and in 3 of 8.
 
 **Cost.** A member that hears no peer stops confirming timestamps after 0.3 s, and not 1 s. A cut of 1.4 s raises a doubt, where it took 1.5 s. A leader whose majority is in doubt gives no timestamps until that ends.
 No format or message changes. `spec/putback.pml` has no clocks, and assumes what this fix restores, so only its account of that changed.
 
-**Tests.** In `internal/lab/sim/groupsim`: `TestAClockThatCatchesUpInSmallStepsHidesNoRollback`, `TestAVoterWhoseClockHasRacedIsInDoubt` and `TestAMemberWhoseClockIsFarBehindSupportsNobody`. Each of the four parts has a mutant.
-4,000 seeds of the storm show no harm without the nap, or without the check of a peer's clock, so those two rest on the argument and on scenes of their own.
+**Tests.** In `internal/lab/sim/groupsim`: `TestAClockThatCatchesUpInSmallStepsHidesNoRollback`, `TestAVoterWhoseClockHasRacedIsInDoubt` and `TestOnlyAnOlderContactVouchesForAClock`, with four mutants. None covers a leader's own support alone, since that and the rule for its grants make up for each other in the storm.
+4,000 seeds of the storm show no harm without the nap, so that rests on the argument and on a scene of its own.
 The fix masks three older mutants, whose runs now turn the masking part off, and check that their own rule then suffices.

@@ -108,8 +108,8 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	forgettable := max(ownNaps+offset+roundTrip-c.offset, peersNaps+c.offset-offset)
 	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
 		(offset-c.offset).Abs() < maxShift && forgettable <= maxForgettable
-	if n.isInContact(p) && m.Incarnation == c.incarnation && offset-c.offset >= maxShift {
-		n.doubtOwnClock() // No delay makes a peer's clock seem ahead.
+	if fits {
+		n.vouchBy(c)
 	}
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift

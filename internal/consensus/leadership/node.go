@@ -146,8 +146,9 @@ type Node struct {
 	unsettledUntil time.Duration
 	// Until wakingUntil, this process is reading what has piled up during a long pause.
 	wakingUntil time.Duration
-	// unsureUntil is the last moment at which this clock may have been catching up (solitude.go).
-	unsureUntil time.Duration
+	// A peer last vouched for this member's clock at vouchedAt. unsureUntil is the last moment at
+	// which it may have been catching up (solitude.go).
+	vouchedAt, unsureUntil time.Duration
 	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
 	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero. If this member begins to serve before

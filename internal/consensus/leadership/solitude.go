@@ -3,34 +3,35 @@ package leadership
 import "time"
 
 // A clock that makes a rollback up in small steps shows no pause, and soon tells the right time.
-// But while it races, its process either hears no peer, or hears one whose clock is far ahead
-// (followContact). So a silence of all peers does what a pause does: it ends this member's support,
-// and counts as a nap. It stays in the kept time, which a cut-off member keeps for the others.
+// But while it races, no message fits a contact from before the rollback. So a time without such
+// a message does what a pause does: it ends this member's support, and counts as a nap. It stays
+// in the kept time, which a member that is cut off keeps for the others.
 
-// solitude is how long this member has heard no peer, if that is longer than any usual silence.
-func (n *Node) solitude() time.Duration {
-	var heardAt time.Duration
-	for _, p := range n.peers {
-		heardAt = max(heardAt, p.heardAt)
+// vouchBy takes a message that fits a contact. One that has begun since the clock was last vouched
+// for may have begun after a rollback, so it counts only once the solitude has had its effect, or
+// the doubt has ended.
+func (n *Node) vouchBy(c *contact) {
+	if n.vouchedAt == 0 || c.since <= max(n.vouchedAt, n.unsureUntil, n.knows.asOf) {
+		n.vouchedAt = n.Now
 	}
-	if heardAt == 0 || n.Now-heardAt <= upWithin || n.majority() == 1 {
-		return 0
-	}
-	return n.Now - heardAt
 }
 
-// noteSolitude must follow each step of the time, once any pause has been noted.
+// solitude is how long no peer has vouched for this member's clock, if that is unusually long.
+func (n *Node) solitude() time.Duration {
+	if n.vouchedAt == 0 || n.Now-n.vouchedAt <= upWithin || n.majority() == 1 {
+		return 0
+	}
+	return n.Now - n.vouchedAt
+}
+
+// noteSolitude must follow each step of the time, once any pause has been noted. Only an answer to
+// what this member sends afterwards renews its support.
 func (n *Node) noteSolitude() {
 	if solitude := n.solitude(); solitude > 0 {
 		n.allNaps += min(solitude, n.Now-n.unsureUntil)
-		n.doubtOwnClock()
+		n.supportEnd = 0
+		n.unsureUntil = n.Now
 	}
-}
-
-// doubtOwnClock ends this member's support, until a leader answers what it sends from now on.
-func (n *Node) doubtOwnClock() {
-	n.supportEnd = 0
-	n.unsureUntil = n.Now
 }
 
 // lacksCountedMajority is true of a leader that was put back, until it has learnt what it forgot.

@@ -126,7 +126,7 @@ func (n *Node) ageOfReading(h Header, roundTrip time.Duration) int64 {
 // renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so
 // they must lapse too once no majority follows it, even if it has slept through its own end.
 func (n *Node) renewOwnSupport() {
-	if n.serving() && !n.awaitsWallClocks() {
+	if n.serving() && !n.awaitsWallClocks() && n.followedAt() >= n.unsureUntil {
 		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
 	}
 }

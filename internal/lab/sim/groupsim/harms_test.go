@@ -98,7 +98,7 @@ var harms = map[string][]string{
 	"holds the lease in the reserve": {"follower-uses-the-reserve"},
 	"may pass the leader's bound":    {"bound-by-the-applied-ceiling"},
 	"has moved on the word":          {"promise-to-the-absent", "absent-voter-commits"},
-	"clocks that are 2 s ahead":      {"support-outlasts-a-shift"},
+	"its clock has raced":            {"any-contact-vouches"},
 	"floors were taken: false": {
 		"silence-raises-no-doubt", "shift-raises-no-doubt", "solitude-is-no-nap",
 	},
