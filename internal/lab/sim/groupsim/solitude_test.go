@@ -23,6 +23,8 @@ func TestAVoterWhoseClockHasRacedIsInDoubt(t *testing.T) {
 	eachSnapshot(t, func(s scene, earlier *Member) {
 		a, b, c := s.three()
 		s.Run(justOldEnough)
+		s.Isolate(a)
+		s.Run(time.Millisecond) // A heartbeat that is still on its way would give b away.
 		a.Kill()
 		b.putBackTo(earlier, 0)
 		step := b.missed / 100 // With any less, an echo from its future would give it away.
