@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** an independent check of commit 5485372a, by a model.
+**Found by** an independent check of commit a828c46a, by a model.
 
 **How it showed.** Three storage nodes of three names went down 7 s apart, and then the members, whose certificates expired in the outage and were renewed. All nodes and two members returned. There were no timestamps after 120 s, and `recover` refused too.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** an independent check of commit 5485372a, by a model.
+**Found by** an independent check of commit a828c46a, by a model.
 
 **How it showed.** With collection off and the keepers down, an operator set a lifetime, took a backup, and ran `gc off`, which exited with 3. `meridian gc` at once showed no lifetime, which means that this is saved. The members were lost. The restore brought the lifetime back, held no deletions, and old snapshots were collected.
 

@@ -4,11 +4,11 @@ Neither timestamps, failovers nor transfers show a cost beyond the noise. An ear
 
 The two commits ran alternately, three or four times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all the runs, in ms. Every answer was checked, and none was wrong.
 
-## At cb7c0ec1
+## At c520bdb3
 
 The loads were as in the sections below, with timestamps for 4 s.
 
-| wait | 92fad4cc | cb7c0ec1 |
+| wait | 92fad4cc | c520bdb3 |
 |---|---|---|
 | Our client, p99 | 2.3, 2.2, 2.3 | 2.1, 2.2, 2.1 |
 | The polled client, p99 | 3.2, 3.1, 2.8 | 2.7, 3.0, 1.8 |
