@@ -85,9 +85,10 @@ const (
 	quiet mark = "quiet"
 )
 
-// find returns every test that go test runs without build tags, in all modules of a checkout.
-func find(tree fs.FS) ([]test, error) {
+// find returns every test that go test runs with these build tags, in all modules of a checkout.
+func find(tree fs.FS, tags ...string) ([]test, error) {
 	context := build.Default
+	context.BuildTags = tags
 	context.OpenFile = func(name string) (io.ReadCloser, error) { return tree.Open(name) }
 	filesIn := map[string][]*ast.File{}
 	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {

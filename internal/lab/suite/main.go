@@ -58,7 +58,11 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 	if err != nil {
 		return nil, fmt.Errorf("-run: %w", err)
 	}
-	tests, err := find(os.DirFS("."))
+	var tags []string
+	if *race {
+		tags = []string{"race"}
+	}
+	tests, err := find(os.DirFS("."), tags...)
 	if err != nil {
 		return nil, err
 	}
