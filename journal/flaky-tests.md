@@ -140,6 +140,18 @@ but with locks of 13 s it failed just so. Waits for locks no longer count, so ev
 `TestTheDisksAndBackupsOfEachReleaseOpenWhole/92fad4cc/stopped` waited in vain for a node to log its notaries. By reading, the node had been stopped before it heard of them, and had learnt of them
 at its next start, which logged nothing. A node now logs the notaries that it starts with.
 
+## Payments beside a lost zone
+
+`TestPaymentsGoOnThroughTheLossOfAZone/2+2+1` failed once in CI: with a zone cut off, one teller of 16 made no payment for a minute. No answer was wrong.
+The test is marked as needing idle cores, but was given 9 of 32, by its average on a crowded machine. A run of 2+2+1 takes about 12 by itself, and two other torture tests ran beside it.
+
+| runs of that fault at once, on 32 cores | every teller had paid after |
+|---|---|
+| Two, one each of c4ece6f1 and of the later commit | 3.2 and 4.0 s |
+| Eight, of both commits, and with the fixes of `txn` in between taken out | Never within the minute, in any |
+
+So it is no regression, but **payments on a few hot accounts do starve on saturated cores,** and that is not fixed. The test now runs alone. Its limits, load and seed are the same, and it meets less contention.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -83,6 +83,8 @@ const (
 	// quiet is for a test that judges latency, or forbids any error. It runs in the faults target,
 	// on a machine that is otherwise idle.
 	quiet mark = "quiet"
+	// alone is like quiet, for a test that needs most of the machine itself.
+	alone mark = "alone"
 )
 
 // find returns every test that go test runs with these build tags, in all modules of a checkout.
@@ -182,8 +184,8 @@ func markOf(function *ast.FuncDecl) (found mark, err error) {
 		if !isMark {
 			continue
 		}
-		if found != "" || !slices.Contains([]mark{smoke, long, quiet}, mark(name)) {
-			return "", fmt.Errorf("%s: use one mark, of smoke, long and quiet", line.Text)
+		if found != "" || !slices.Contains([]mark{smoke, long, quiet, alone}, mark(name)) {
+			return "", fmt.Errorf("%s: use one mark, of smoke, long, quiet and alone", line.Text)
 		}
 		found = mark(name)
 	}

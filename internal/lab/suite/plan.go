@@ -87,6 +87,9 @@ func estimate(t test, took timings, cores int) job {
 	if t.mark == quiet {
 		j.cores = max(j.cores, quietCores)
 	}
+	if t.mark == alone {
+		j.cores = float64(cores)
+	}
 	return j
 }
 
@@ -104,7 +107,7 @@ func forRaceDetector(jobs []job) (kept []job) {
 }
 
 // isQuiet says that the job runs when all others have ended.
-func (j job) isQuiet() bool { return j.mark == quiet && !j.quotesOnly }
+func (j job) isQuiet() bool { return (j.mark == quiet || j.mark == alone) && !j.quotesOnly }
 
 // yields says that the job gets only the processor time that no other job wants.
 func (j job) yields() bool { return j.kind == simulator && j.mark != quiet }

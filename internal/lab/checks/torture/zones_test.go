@@ -9,7 +9,7 @@ import (
 const zoneFlags = "--seed 1 --relays 0 --stores 3 --once --duration 20m --longest 0s " +
 	"--faults zone-blackout,zone-frozen,zone-cut-off --zones "
 
-//suite:quiet
+//suite:alone
 func TestPaymentsGoOnThroughTheLossOfAZone(t *testing.T) {
 	t.Parallel()
 	labtest.NeedNamespaces(t)
