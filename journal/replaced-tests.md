@@ -15,6 +15,17 @@ recur:
 - A *transcript* is a scenario for the planner, kept with its expected output.
 - The *outside check* is the [independent check](runs/independent-check.md) in `check/`.
 
+## Four changes that came with the last fixes
+
+A second reader, a model, read these and ran none.
+
+| change | verdict |
+|---|---|
+| `TestPaymentsGoOnThroughTheLossOfAZone` [runs alone](flaky-tests.md#payments-beside-a-lost-zone). | Weaker: the same assertions, and less contention. It is a thirteenth such test, beside the twelve below. |
+| `TestRemovedZoneCountsOfADrainAreCaught` removes two checks at once. | Weaker: no mutant removes the check of a target's choice alone. |
+| `TestALedgerKeepsTheSettledProtectionsThroughUnsettledRolls` no longer demands a faulty rule. | As strict, with the test that came beside it. |
+| `TestOnlyAnOlderContactVouchesForAClock` replaced a test of [an earlier form of the same fix](bugs/catching-up-clock-hides-rollback.md). | It has more seeds and scenes, but support ends after 0.3 s where that test demanded 0.2 s. |
+
 ## The fuzzer of a session's frames
 
 `FuzzConnection` held every frame to the limit for a caller that asks for no features. After five minutes it found a greeting that asks for more, which is allowed. It now uses the limit that the greeting asks for. A second reader, a model, found that right, but slightly weaker, since it takes the session's word for what was asked.

@@ -24,7 +24,7 @@ The simulator's steps take no time. By reading, a real clock would have to run a
 
 Neither mends the third hole, and the shorter support would no longer outlast an ordinary failover. So both were taken out.
 
-**Fix** (`leadership/solitude.go`). While the victim's clock races, no message fits a contact from before the rollback.
+**Fix** (`leadership/solitude.go`). While the victim's clock races, no prompt message fits a contact from before the rollback.
 
 - After 0.3 s without such a message, a member's support ends, as after a pause. A leader renews its own only by later answers.
 - That solitude counts as a nap, so its peers end their contacts. It stays in the kept time, unlike a pause, since a member that is cut off keeps the time for the others.
@@ -32,6 +32,9 @@ Neither mends the third hole, and the shorter support would no longer outlast an
 
 A first version left out the time that is excused as short pauses, and so saw no solitude at all. The next let any message end the solitude, and looked for a peer whose clock was far ahead.
 The independent check got round that with a message that echoed a forgotten moment, and with one from a peer that had just restarted. Timestamps went back in 4 runs of 4, and in 3 of 8.
+
+**What may be left.** By a second reader's account, which was not tried: a message that was sent just after the snapshot, and is delayed by 1 to 2 s, still fits. One or two of those, while the clock races, could put the solitude off until a deposed leader is confirmed.
+Counting the solitude from each message's echo should close that, but would end the support of every member whose round trips take over 0.3 s.
 
 **Cost.** A member that hears no peer stops confirming timestamps after 0.3 s, and not 1 s. A cut of 1.4 s raises a doubt, where it took 1.5 s. A leader whose majority is in doubt gives no timestamps until that ends.
 No format or message changes. `spec/putback.pml` has no clocks, and assumes what this fix restores, so only its account of that changed.

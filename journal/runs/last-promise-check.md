@@ -36,6 +36,10 @@ None of those records had a lost payment or a wrong answer. The bugs came from s
 From both 1f55ea1 and 92fad4cc, a cluster under load was upgraded, rolled back, upgraded again and finalized, and the old release's backup was restored. Gateways of three releases ran together.
 Our client had no error unless its deadline was short. The changelog lacked four steps, which it now has.
 
+## Not run
+
+`make check` was not run whole on the last code, and `make race` was stopped after 23 tests, with no race reported.
+
 ## Fuzzers
 
 Each of the 47 ran for ten minutes at 40d0d348, on two cores' worth of idle time. The slowest tried 126,000 inputs. One failed, because [its own limit was wrong](../replaced-tests.md#the-fuzzer-of-a-sessions-frames), and passed ten more minutes once that was mended.
