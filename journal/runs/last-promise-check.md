@@ -36,6 +36,17 @@ None of those records had a lost payment or a wrong answer. The bugs came from s
 From both 1f55ea1 and 92fad4cc, a cluster under load was upgraded, rolled back, upgraded again and finalized, and the old release's backup was restored. Gateways of three releases ran together.
 Our client had no error unless its deadline was short. The changelog lacked four steps, which it now has.
 
+## The scripts of the known bugs
+
+All 128 were played unchanged on the last code, 24 at a time, and 124 held.
+
+| script | result |
+|---|---|
+| fleet-keeps-timestamps-down | **It showed in 2 runs of 3.** Once, with little else running, timestamps were still collapsed 30 to 40 s after the fault. It had held in one run at c4ece6f1, so a regression is not ruled out. |
+| quiet-gateway-stays-abroad | It showed beside the 23 others, and held in both runs afterwards. |
+| refused-directory-is-rewritten | It shows, since it runs release 0.1.1, which cannot change. |
+| stock-start-beside-cut-leader | It shows, since a new cluster refuses `WrapPD` alone. Adapted to `stockclient.Dial`, its scene passed at c4ece6f1. |
+
 ## Not run
 
 `make check` was not run whole on the last code, and `make race` was stopped after 23 tests, with no race reported.
