@@ -23,3 +23,5 @@
 - If further targets exist, they are tried first. A leader that can send to none of many may thus keep the lead.
 
 **Tests.** `TestALinkThatStopsOnlyCopiesStopsNoDrainAndNoRepair` and `TestATargetThatTakesNoCopySeldomMovesTheLead`, with the placement simulator's `sever --copies`, and a mutant for each.
+
+**A gap that is open.** An independent check of the fix, by a model, showed in 2 runs of 2 that under `--leader-zones a` the repair still retried the same sender after 180 s. By reading, a voter that the rule bars from leading is never tried. No fix was attempted, and it has no marked test.
