@@ -33,12 +33,12 @@ Neither mends the third hole, and the shorter support would no longer outlast an
 A first version left out the time that is excused as short pauses, and so saw no solitude at all. The next let any message end the solitude, and looked for a peer whose clock was far ahead.
 The independent check got round that with a message that echoed a forgotten moment, and with one from a peer that had just restarted. Timestamps went back in 4 runs of 4, and in 3 of 8.
 
-**What may be left.** By a second reader's account, which was not tried: a message that was sent just after the snapshot, and is delayed by 1 to 2 s, still fits. One or two of those, while the clock races, could put the solitude off until a deposed leader is confirmed.
-Counting the solitude from each message's echo should close that, but would end the support of every member whose round trips take over 0.3 s.
+**What is left.** Late messages, or a late poll, [still hide such a rollback](racing-clock-beside-late-messages.md).
 
 **Cost.** A member that hears no peer stops confirming timestamps after 0.3 s, and not 1 s. A cut of 1.4 s raises a doubt, where it took 1.5 s. A leader whose majority is in doubt gives no timestamps until that ends.
 No format or message changes. `spec/putback.pml` has no clocks, and assumes what this fix restores, so only its account of that changed.
 
-**Tests.** In `internal/lab/sim/groupsim`: `TestAClockThatCatchesUpInSmallStepsHidesNoRollback`, `TestAVoterWhoseClockHasRacedIsInDoubt` and `TestOnlyAnOlderContactVouchesForAClock`, with four mutants. None covers a leader's own support alone, since that and the rule for its grants make up for each other in the storm.
+**Tests.** In `internal/lab/sim/groupsim`: `TestAClockThatCatchesUpInSmallStepsHidesNoRollback`, `TestAVoterWhoseClockHasRacedIsInDoubt` and `TestOnlyAnOlderContactVouchesForAClock`, with four mutants.
+Three more mutants have scenes of their own: `TestALeaderWhoseClockHasRacedSupportsNoSuccessor`, `TestALateHeartbeatRenewsNoSupportAfterASolitude` and `TestAVoterThatRestartsAfterItsClockHasRacedIsInDoubt`.
 4,000 seeds of the storm show no harm without the nap, so that rests on the argument and on a scene of its own.
 The fix masks three older mutants, whose runs now turn the masking part off, and check that their own rule then suffices.

@@ -6,6 +6,9 @@ import "time"
 // But while it races, no message fits a contact from before the rollback. So a time without such
 // a message does what a pause does: it ends this member's support, and counts as a nap. It stays
 // in the kept time, which a member that is cut off keeps for the others.
+//
+// Known bug: a message from just after the snapshot does fit if it is late enough, and a late poll
+// needs less of a gain than a solitude (journal/bugs/racing-clock-beside-late-messages.md).
 
 // vouchBy takes a message that fits a contact. One that has begun since the clock was last vouched
 // for may have begun after a rollback, so it counts only once the solitude has had its effect, or

@@ -24,6 +24,7 @@ var harms = map[string][]string{
 		"restart-does-not-abstain", "no-era-for-a-floor", "holders-clock-not-kept",
 		"promise-below-the-time", "time-passes-the-limit",
 		"terms-confirmed-by-epochs", "support-outlasts-solitude", "uncounted-leader-grants",
+		"old-answers-support-a-leader", "late-heartbeat-renews-support",
 		"time-before-the-log", "voters-past-overlooked",
 		"absent-voter-counts", "absent-voter-elects", "return-not-noted",
 		"support-from-the-start", "late-poll-overlooked", "forked-voter-commits",
@@ -101,6 +102,7 @@ var harms = map[string][]string{
 	"its clock has raced":            {"any-contact-vouches"},
 	"floors were taken: false": {
 		"silence-raises-no-doubt", "shift-raises-no-doubt", "solitude-is-no-nap",
+		"restart-hides-solitude",
 	},
 	"is not in doubt":                    {"restart-raises-no-doubt", "held-words-overlooked"},
 	"accepts while a restart":            {"accept-before-resigning"},

@@ -84,3 +84,79 @@ func TestOnlyAnOlderContactVouchesForAClock(t *testing.T) {
 		})
 	}
 }
+
+// The heartbeat is from just after the snapshot, and reaches b when its clock has gained 0.6 s.
+func TestALateHeartbeatRenewsNoSupportAfterASolitude(t *testing.T) {
+	eachSnapshot(t, func(s scene, earlier *Member) {
+		b := s.Members[1]
+		late := s.deposeLeaderAndPutVoterBack(earlier, false)
+		b.race(700 * time.Millisecond)
+		late[0].deliver(b)
+		s.Run(200 * time.Millisecond)
+		s.mustKeepPromises()
+	})
+}
+
+// Member a hands over to b, helps to depose it, and is put back to when it led. The answers that it
+// had then would support b until its clock has gained nearly a second.
+func TestALeaderWhoseClockHasRacedSupportsNoSuccessor(t *testing.T) {
+	eachSnapshot(t, func(s scene, earlierB *Member) {
+		a, b, _ := s.three()
+		end := s.Now() + justOldEnough
+		s.handOver(b)
+		s.Run(end - s.Now() - 150*time.Millisecond)
+		s.Isolate(b)
+		s.Run(150 * time.Millisecond)
+		s.Isolate(a)
+		s.putBackAtOnce(a, earlierB.world.Members[0])
+		a.race(700 * time.Millisecond)
+		s.Run(200 * time.Millisecond)
+		s.mustKeepPromises()
+	})
+}
+
+// A write waits in b's snapshot, and begins once its clock has caught up. That write must not make
+// the restart that follows pass for a quick one.
+func TestAVoterThatRestartsAfterItsClockHasRacedIsInDoubt(t *testing.T) {
+	for seed, level := range seedsAtEachLevel(5) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) {
+			w.Run(4 * time.Second)
+			s := scene{w, t}
+			_, b, _ := s.three()
+			s.reserve() // A new leader would send only one entry at a time.
+			w.RunUntil(time.Second, func() bool { return b.writing == nil })
+			b.DiskTime = 20 * time.Millisecond
+			b.hasSteadyDisk = true
+			for range 2 {
+				s.propose()
+				w.Run(4 * time.Millisecond)
+			}
+		})
+		s := scene{w, t}
+		a, b, c := s.three()
+		w.hideWhatWasApplied()
+		w.Run(justOldEnough)
+		w.Isolate(b)
+		w.Run(time.Millisecond) // A heartbeat that is still on its way would give b away.
+		a.Kill()
+		s.putBackAtOnce(b, snapshot.Members[1])
+		step := b.missed / 100
+		for range 100 {
+			b.setForward(step)
+		}
+		writes := b.Writes
+		w.Run(100 * time.Millisecond)
+		if b.Writes < writes+2 {
+			t.Fatal("no write has begun since the rollback, so this shows nothing")
+		}
+		b.Kill()
+		b.Start()
+		w.Heal()
+		s.letOnlyStand(c)
+		w.Run(2 * time.Second)
+		s.mustServe(time.Second)
+		if !c.isInFloorTerm() {
+			t.Fatal("floors were taken: false")
+		}
+	}
+}
