@@ -6,29 +6,45 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
-	const (
-		inRoll      = "./internal/roll"
-		inSim       = "./internal/lab/sim/groupsim"
-		inRecovery  = "./internal/recovery"
-		inKeeper    = "./internal/store/rollkeeper"
-		inPlacement = "./internal/placement"
+const (
+	inRoll      = "./internal/roll"
+	inSim       = "./internal/lab/sim/groupsim"
+	inRecovery  = "./internal/recovery"
+	inKeeper    = "./internal/store/rollkeeper"
+	inPlacement = "./internal/placement"
 
-		rollGo        = "internal/roll/roll.go"
-		excuseGo      = "internal/roll/excuse.go"
-		publisherGo   = "internal/roll/publisher.go"
-		horizonGo     = "internal/consensus/leadership/horizon.go"
-		deadlineGo    = "internal/consensus/leadership/deadline.go"
-		floorGo       = "internal/consensus/leadership/floor.go"
-		canvassGo     = "internal/consensus/leadership/canvass.go"
-		planGo        = "internal/recovery/plan.go"
-		loneClockGo   = "internal/consensus/leadership/loneclock.go"
-		surveyGo      = "internal/recovery/roll.go"
-		switchedOffGo = "internal/recovery/switchedoff.go"
-		unattendedGo  = "internal/recovery/unattended.go"
-		keeperGo      = "internal/store/rollkeeper/keeper.go"
-	)
-	for _, m := range []struct{ name, pkg, by, says, file, old, new string }{
+	rollGo        = "internal/roll/roll.go"
+	excuseGo      = "internal/roll/excuse.go"
+	publisherGo   = "internal/roll/publisher.go"
+	horizonGo     = "internal/consensus/leadership/horizon.go"
+	deadlineGo    = "internal/consensus/leadership/deadline.go"
+	floorGo       = "internal/consensus/leadership/floor.go"
+	canvassGo     = "internal/consensus/leadership/canvass.go"
+	planGo        = "internal/recovery/plan.go"
+	loneClockGo   = "internal/consensus/leadership/loneclock.go"
+	surveyGo      = "internal/recovery/roll.go"
+	switchedOffGo = "internal/recovery/switchedoff.go"
+	unattendedGo  = "internal/recovery/unattended.go"
+	keeperGo      = "internal/store/rollkeeper/keeper.go"
+	proofGo       = "internal/roll/proof.go"
+	unprovenGo    = "internal/consensus/leadership/unproven.go"
+)
+
+// missingRule replaces old with new in a file. A test of pkg that matches by must then fail, with
+// words that match says.
+type missingRule struct{ name, pkg, by, says, file, old, new string }
+
+func mustCatchEach(t *testing.T, mutants []missingRule) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			mutant.Caught(t, m.pkg, m.by, m.says, mutant.Edit{File: m.file, Old: m.old, New: m.new})
+		})
+	}
+}
+
+func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
+	mustCatchEach(t, []missingRule{
 		{"a bare half answers a recovery", inRoll, "TestARecoveryHearsEnough", "recovery hears",
 			rollGo, "len(unnamed) > mayBeSilent(list)", "len(unnamed) >= half(list)"},
 		{"any survivor will do", inRoll, "TestARecoveryHearsEnough", "survive a rebuild",
@@ -175,10 +191,34 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"internal/placement/leader.go", "l.shownCommits.begun.Store(1)", ""},
 		{"a minority recovers by itself", inSim, "TestAMinorityNever", "one member of three",
 			unattendedGo, "!members.CanRecoverWith(survives)", "false"},
-	} {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			mutant.Caught(t, m.pkg, m.by, m.says, mutant.Edit{File: m.file, Old: m.old, New: m.new})
-		})
-	}
+	})
+}
+
+func TestEachMissingRuleForResumingIsCaught(t *testing.T) {
+	const besideRestart = "TestAMemberThatIsPutBackBeside"
+	mustCatchEach(t, []missingRule{
+		{"no log is unproven", inSim, "TestARegroupedLog", "goes on without",
+			unprovenGo, "if n.horizon() == nil {", "if true {"},
+		{"decisions are not compared", inSim, "TestARegroupedLog", "goes on without",
+			proofGo, "f.newest.Decisions != f.decisions", "false"},
+		{"a sound log is overwritten", inSim, "TestOneSoundDisk", "the sound log is lost",
+			"internal/consensus/leadership/lostrolls.go", "order < 0", "order < -1"},
+		{"half of the keepers will do", inSim, "TestHalfOfTheKeepers", "a frontend answers",
+			proofGo, "r.Judge(without(r.Counted(), silent), nil).IsConclusive",
+			"r.IsSettledBy(without(r.Counted(), silent))"},
+		{"a keeper has only a wall clock", inSim, besideRestart, "P1",
+			proofGo, "keptMillis += (", "keptMillis += 0 * ("},
+		{"the keepers' time always does", inSim, besideRestart, "P1",
+			proofGo, " && !(hasLostRolls && hasLostTime)", ""},
+		{"an old log outgrows the roll", inSim, "TestALogThatHasRegrouped", "the recovery ends",
+			unattendedGo, "hasLost(state, c.newest)", "false"},
+		{"any survivors will do", inSim, "TestMembersThatKnowTheirDisks", "the recovery ends",
+			unattendedGo, " && info.Log.MayBeIntact(state.Generation)", ""},
+		{"an abandoned roll binds", inRecovery, "TestARollThatALater", "of 2 certificates",
+			surveyGo, " && !s.isAbandoned(c.newest, source)", " && true"},
+		{"old disks vouch for a roll", inRecovery, "TestKeepersWhoseDisks", "two old disks",
+			surveyGo, "if !kept.HasOldDisk {", "if true {"},
+		{"a keeper has no marker", inKeeper, "TestAKeeperOnAnOldDisk", "that it forgot",
+			"internal/store/rollkeeper/marker.go", "json.Unmarshal(data, &opened.holding)", "data"},
+	})
 }
