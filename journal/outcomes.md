@@ -113,3 +113,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | A rebuild at level 1, after a restore had undone finalizing. | Shown, and fixed. | [entry](bugs/rebuild-overlooks-forgotten-notaries.md) |
 | False sentences and misleading messages about recoveries. | Fixed. | [entry](bugs/operators-told-what-is-not-so.md) |
 | After a restore, `gc hold` accepted a collected snapshot. | Reproduced, and fixed where the latest roll is found. | [entry](bugs/hold-of-collected-snapshot.md) |
+| Beside named keepers, slow clocks send timestamps back. | Reproduced. Fixed if most machines are keepers that have not restarted, and otherwise open, with a marked test. | [entry](bugs/named-keeper-beside-slow-clocks.md) |
+| Keepers that one recovery named mislead the next. | Reproduced, also with three. Open, with a marked test. | [entry](bugs/named-keepers-mislead-next-recovery.md) |
+| `recover` does not check its caller against the revocations that it learns. | Reproduced. Open, with a marked test. | [entry](bugs/revoked-admin-recovers-stale-member.md) |
+| The proof of a log after a power cut hears only a bare majority of the keepers. | Read, not run. It stays: to be misled takes more damaged members than the promises allow, and an old keeper too. That looks like a power cut beside a dead keeper, which must need no operator. | [The promises](../docs/promises.md#what-cannot-be-detected) now say so. |

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/roll"
@@ -109,5 +110,24 @@ func TestBesideANamedKeeperTheRollVouchesForWritesUpToItsHorizon(t *testing.T) {
 	}
 	if p, err := plan(); err != nil || p.Timestamp.Millis() <= horizon {
 		t.Errorf("the floor is %d ms from the horizon (%v)", p.Timestamp.Millis()-horizon, err)
+	}
+}
+
+func TestAPlanWarnsIfTheNextCouldHearOnlyTheKeepersThatItNames(t *testing.T) {
+	for _, named := range [][]string{{"3"}, {"2", "3"}, {"1", "2", "3"}} {
+		k := newKeepers(t)
+		saved := backup
+		saved.Records = k.records
+		saved.Records = roll.Inherit(saved, k.roll, nil)
+		for _, addr := range named {
+			k.Nodes[addr] = nil
+			delete(k.Holders, addr)
+		}
+		k.SwitchedOff = append(k.SwitchedOff, named...)
+		p, err := k.Restoration(saved, members, now)
+		warns := strings.Contains(strings.Join(p.Caveats, " "), "no sign of this one")
+		if err != nil || warns != (len(named) == 3) {
+			t.Errorf("with the keepers %s named, the plan says %q (%v)", named, p.Caveats, err)
+		}
 	}
 }

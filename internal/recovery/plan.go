@@ -270,6 +270,9 @@ func (s Survey) plan(
 	call.weigh(&e, s.Nodes)
 	s.weighMembers(&p, &e)
 	membersMillis := e.clockMillis
+	if p.mayLackRoll {
+		e.clockMillis = max(e.clockMillis, s.keptMillis(call, e.walls))
+	}
 	if err := s.weighNodes(&p, &e, call); err != nil {
 		return Plan{}, err
 	}

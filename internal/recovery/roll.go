@@ -201,6 +201,8 @@ type rollCall struct {
 	runsOutIn time.Duration
 	// age is a time that has passed since the newest roll was published, by no wall clock.
 	age time.Duration
+	// ages says, by address, for how long each keeper of the newest roll has had it at least.
+	ages map[string]time.Duration
 }
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
@@ -246,7 +248,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	}
 	isAnyKept := len(rolls) > 0 || s.keepRollsUpTo(c.newest)
 	var answered, sound []uint64
-	var ages []time.Duration
+	c.ages = map[string]time.Duration{}
 	c.unbelieved = map[uint64]string{}
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
@@ -284,8 +286,8 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		}
 		c.runsOutIn = max(c.runsOutIn, r.RunsOutIn(kept.Age))
 		if r.Version == c.newest.Version {
-			ages = append(ages, max(kept.Age, 0))
-			c.age = slices.Min(ages)
+			c.ages[addr] = max(kept.Age, 0)
+			c.age = slices.Min(slices.Collect(maps.Values(c.ages)))
 		}
 	}
 	// A few old disks are allowed for, but not so many that are known to be old as hide a roll.
@@ -464,6 +466,12 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		p.caveat("The storage nodes %s are taken to be switched off. If only they know of a later "+
 			"`meridian range recover`, what was written to its keys since is lost, and they are "+
 			"refused if they return.", list(texts(c.switchedOff)))
+	}
+	if !c.newest.CanLose(c.switchedOff) {
+		p.caveat("A later `meridian recover` or `restore` that hears only the storage nodes %s "+
+			"may find no sign of this one, and lose the new rules and holds unnoticed. Until "+
+			"those nodes have run beside the new group, take a backup after each such change.",
+			list(texts(c.switchedOff)))
 	}
 	// A node never goes back to an earlier level, so the members must catch up with it.
 	for _, n := range s.Nodes {

@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ledgerline/meridian/client/timestamp"
 )
@@ -49,4 +51,20 @@ func (s Survey) CheckClocks(p Plan) error {
 		"the members' machines and of the storage nodes, or add --accept-slow-clocks to take "+
 		"that risk. If the clocks are right, the old group's time was ahead of them%s",
 		formatMillis(p.wallMillis), storedIn, formatMillis(storedMillis), ifItLies)
+}
+
+// keptMillis is the time that most machines have reached, if a keeper goes by the later of its two
+// clocks: its wall clock, and how long it has held the newest roll. A keeper that missed later
+// rolls because it was cut off has thus kept the old group's time, unless it has restarted. It
+// takes most machines, since a monotonic clock can leap, and a keeper can lie.
+//
+// otherWalls are the clocks of the members, or of the machine that restores.
+func (s Survey) keptMillis(c rollCall, otherWalls []int64) int64 {
+	s.Nodes = maps.Clone(s.Nodes)
+	for addr, age := range c.ages {
+		keeper := *s.Nodes[addr]
+		keeper.WallMillis = max(keeper.WallMillis, c.newest.ClockMillis+age.Milliseconds())
+		s.Nodes[addr] = &keeper
+	}
+	return reachedMillis(slices.Concat(otherWalls, s.nodeClocks()))
 }

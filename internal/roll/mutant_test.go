@@ -26,6 +26,7 @@ const (
 	switchedOffGo = "internal/recovery/switchedoff.go"
 	unattendedGo  = "internal/recovery/unattended.go"
 	keeperGo      = "internal/store/rollkeeper/keeper.go"
+	slowClocksGo  = "internal/recovery/slowclocks.go"
 	proofGo       = "internal/roll/proof.go"
 	unprovenGo    = "internal/consensus/leadership/unproven.go"
 )
@@ -61,6 +62,10 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"internal/recovery/deletions.go", "c.missesNoRoll()", "c.IsConclusive"},
 		{"a named keeper hides no time", inRecovery, "TestANamedKeeperMayHide", "below a write",
 			surveyGo, " && c.missesNoRoll() }", " }"},
+		{"a keeper keeps no time", inSim, "TestBesideNamedKeepersThoseThatRan", "P1",
+			slowClocksGo, "ClockMillis+age.Milliseconds()", "ClockMillis+0*age.Milliseconds()"},
+		{"one keeper's time will do", inSim, "TestBesideNamedKeepersOneLeaping", "ahead",
+			slowClocksGo, "return reachedMillis(", "return agreedMillis("},
 		{"the new keepers settle a change", inRoll, "TestBothLists", "one list settles",
 			rollGo, "uint64) bool {\n\tfor _, list := range [][]uint64{r.Former, r.Keepers} {\n" +
 				"\t\tcounted := r.counted(list)\n\t\tif len",

@@ -83,6 +83,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [expired-signer-forgets-revocation](expired-signer-forgets-revocation.md): a restore after the members' certificates had expired forgot a saved revocation.
 - [hold-of-collected-snapshot](hold-of-collected-snapshot.md): after a restore, `gc hold` accepted a snapshot that had been collected.
 - [off-keeper-beside-old-disk](off-keeper-beside-old-disk.md): a recovery trusted a roll, though a switched-off keeper could hide a later one.
+- [named-keeper-beside-slow-clocks](named-keeper-beside-slow-clocks.md): a recovery that names keepers can send timestamps back under slow clocks.
+- [named-keepers-mislead-next-recovery](named-keepers-mislead-next-recovery.md): a recovery that hears only the keepers which an earlier one named loses a hold.
 - [unsaved-hold-is-shown](unsaved-hold-is-shown.md): `meridian gc` showed a hold that a restore then lost unnoticed.
 - [undone-lifetime-is-shown-as-saved](undone-lifetime-is-shown-as-saved.md): `meridian gc` showed collection as off, and a restore turned it on unnoticed.
 - [interrupted-restore-blames-running-nodes](interrupted-restore-blames-running-nodes.md): an interrupted `restore` advised naming running nodes as switched off.
@@ -494,6 +496,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [cert-issue-overwrites-other-role](cert-issue-overwrites-other-role.md): `cert issue` destroyed another role's key without asking.
 - [cert-issue-race](cert-issue-race.md): two runs of `cert issue` left a key and a certificate that did not match.
 - [command-reaches-only-revoked-member](command-reaches-only-revoked-member.md): a command that hears no honest member believes a revoked one.
+- [revoked-admin-recovers-stale-member](revoked-admin-recovers-stale-member.md): a member that missed an admin's revocation carries out that admin's `recover`.
 - [disk-backup-has-secret](disk-backup-has-secret.md): `backup --data` wrote the members' secret for proofs into the backup.
 - [expired-connection](expired-connection.md): an open connection outlasts its certificate's expiry.
 - [expiring-authority](expiring-authority.md): nothing warned of an authority that expired before its certificates.

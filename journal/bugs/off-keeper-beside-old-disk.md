@@ -24,8 +24,8 @@
 
 **What is left.** The disks look the same with and without a hidden roll, so:
 
-- Clocks that are slow by more than the margin, and that nothing stored exposes, can still send timestamps back. So can slow clocks beside `--ignore-store`, which takes a write far ahead of them for the thief's.
+- Clocks that are slow by more than the margin, and that nothing stored exposes, can [still send timestamps back](named-keeper-beside-slow-clocks.md). So can slow clocks beside `--ignore-store`, which takes a write far ahead of them for the thief's.
 - The safe point may be that of the earlier roll, as the README's known issues say.
-- By reading only: of seven or more keepers, a recovery may do without a few. If an earlier one named all but those few, and the named ones then answer alone, nothing shows the generation in between.
+- Of seven or more keepers, a recovery may do without a few. If an earlier one named all but those few, and the named ones then answer alone, [nothing shows the generation in between](named-keepers-mislead-next-recovery.md).
 
 **Tests.** `TestANamedKeeperMayHideALaterRoll` with two mutants, `TestBesideANamedKeeperTheFloorNeedsTheClocks`, `TestBesideANamedKeeperOnlyANamedThiefExplainsAWriteFarAhead`, `TestBesideANamedKeeperTheRollVouchesForWritesUpToItsHorizon`, `TestBesideANamedKeeperNoReadingOfTheOracleExcusesSlowClocks`, and `keepers/trusts-beside-named` in Spin.

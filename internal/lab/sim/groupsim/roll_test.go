@@ -76,11 +76,15 @@ func (s scene) mustBeAskedFor(names string, err error) {
 	}
 }
 
-// restoreByRoll runs `meridian restore` on a member's machine, and names only the old members.
-func (w *World) restoreByRoll(m *Member, backup leadership.State) error {
+// restoreByRoll runs `meridian restore` on a member's machine, and names only the old members and
+// these keepers.
+func (w *World) restoreByRoll(m *Member, backup leadership.State, named ...*keeper) error {
 	ask := func() recovery.Survey {
 		survey := w.newSurvey()
 		survey.SwitchedOff = backup.Members.Addrs()
+		for _, k := range named {
+			survey.SwitchedOff = append(survey.SwitchedOff, fmt.Sprint(k.id))
+		}
 		w.askKeepers(m, &survey, time.Millisecond)
 		w.Run(2 * time.Millisecond)
 		return survey
