@@ -32,8 +32,9 @@ They renew a contact as of their arrival too, so the voter does not doubt the le
 | It vouches as of 0.15 s after its echo. | The second and third ways | The same, at 0.45 s. |
 | It vouches as of 0.2 s after its echo, a contact is renewed as of `EchoAge` before the arrival, and the tolerance is 1.5 s less the check's whole age. | No scene, and no seed of the storm | See below. |
 
-The last try changes three lines, in `vouchBy`, `followContact` and `timestamp.AreFarApart`, and a scene fails without each. It was left out because slow links pay for it:
+The last try changes three lines, in `vouchBy`, `followContact` and `timestamp.AreFarApart`, and a scene fails without each. It was left out because ordinary faults and slow links pay for it:
 
+- Beside a dead member, a follower's pause of 1 s raises a doubt and costs an election with floors, so `TestWhatPutsAVoterInDoubt` fails. The mutant `solitude-is-no-nap` is masked too. The other tests of `groupsim` and `consensus` pass.
 - With round trips of 0.49 s between members, 35% fewer requests were answered within 0.1 s. At 0.47 s and below, none fewer were.
 - With round trips of 0.3 to 0.5 s and 30% loss, up to 4% fewer were answered.
 - By arithmetic, a check fails if its replies are made 0.75 s apart, and not 0.95 s, or if it takes 1.5 s, and not 1.9 s.
