@@ -48,10 +48,12 @@ const (
 	relaysPause = 5 * time.Second
 )
 
-// detours is what a Router knows of the relays that the members have named.
+// detours is what a Router knows of the relays.
 type detours struct {
 	// areBarred is nil in a Router that has no Client. See Client.barsDetours.
 	areBarred func() bool
+	// inSession is nil there too. See Client.relaysInSession.
+	inSession func() []string
 
 	mu sync.Mutex
 	// relays are in random order, so that Routers spread over them.
@@ -215,9 +217,27 @@ func (d *detours) addTo(order []string) []string {
 
 // search is called by lookups that wait. It returns a detour if one is due to be tried.
 func (d *detours) search() (addr string, isDue bool) {
-	if d.isBarred() {
+	if d.isBarred() || !d.claimTry() {
 		return "", false
 	}
+	var unlisted []string
+	if d.inSession != nil {
+		unlisted = d.inSession() // This takes the Client's lock, which comes before ours.
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isListed := func(relay string) bool { return slices.Contains(d.relays, relay) }
+	relays := slices.Concat(d.relays, slices.DeleteFunc(unlisted, isListed))
+	if len(relays) == 0 {
+		return "", false
+	}
+	d.tries++
+	d.triesInVain++
+	return detourPrefix + relays[d.tries%len(relays)], true
+}
+
+// claimTry says whether a try is due, and if so starts the pause before the next.
+func (d *detours) claimTry() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.waitingSince.IsZero() {
@@ -225,13 +245,11 @@ func (d *detours) search() (addr string, isDue bool) {
 	}
 	isStalled := time.Since(d.waitingSince) > searchAfter && time.Since(d.listedAt) > rosterPeriod
 	pause := searchEvery << min(d.triesInVain/triesPerDoubling, maxSearchDoublings)
-	if !isStalled || len(d.relays) == 0 || time.Since(d.triedAt) < pause {
-		return "", false
+	if !isStalled || time.Since(d.triedAt) < pause {
+		return false
 	}
-	d.tries++
-	d.triesInVain++
 	d.triedAt = time.Now()
-	return detourPrefix + d.relays[d.tries%len(d.relays)], true
+	return true
 }
 
 // noteRefusal takes a sign that the group is in reach, and is only busy.

@@ -43,6 +43,7 @@ func (c *Client) NewRouter() *Router {
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
 	r.batches.failurePause = func() time.Duration { return c.fleet().TurnGap() }
 	r.detours.areBarred = c.barsDetours
+	r.detours.inSession = c.relaysInSession
 	r.routes = newRouteCache(c.routes.maxBytes)
 	if c.routes.spans != nil {
 		c.startFeed(life, r)
@@ -111,6 +112,22 @@ func (s *sharing) tell(r *Router) {
 	r.detours.hearListed(s.relays)
 	now := time.Now()
 	r.polledAt.Store(&now)
+}
+
+// relaysInSession returns the frontends with which a session is up, except the members and the
+// seeds, which a Router asks anyway. The last roster of a member lacks any relay that was down at
+// that moment, and that one may now be the only way to the group.
+func (c *Client) relaysInSession() (addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.links.frontends {
+		session := sessionOf(f)
+		isAsked := slices.Contains(c.sharing.members, f.Addr) || slices.Contains(c.seeds, f.Addr)
+		if session != nil && !session.IsRevoked && !isAsked && isBareHost(f.Addr) {
+			addrs = append(addrs, f.Addr)
+		}
+	}
+	return addrs
 }
 
 // reviewRouters closes the Routers' own connections to those that are no longer believed. The lock

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"io"
+	"maps"
 	"math/big"
 	"net"
 	"net/http"
@@ -140,4 +141,51 @@ func TestARelaysRostersDoNotHoldBackTheSearchForADetour(t *testing.T) {
 			t.Error("it does not search while only a relay is in reach")
 		}
 	})
+}
+
+// The relay "back" was down when the member's last roster came. Sessions with all but "other" and
+// "gone" are up.
+func TestARouterSearchesTheRelaysWithWhichItsClientHasASession(t *testing.T) {
+	for _, listed := range [][]string{nil, {"other:1"}, {"back:1", "other:1"}} {
+		synctest.Test(t, func(t *testing.T) {
+			caller := fastlane.Caller{
+				Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+					if addr == "gone:1" {
+						return nil, net.ErrClosed
+					}
+					return dialCallTaker(ctx, addr)
+				},
+				MakesCalls: true, MaxBackoff: time.Second,
+				CheckCluster: func(uint64) error { return nil },
+				Changed:      func(*fastlane.Link, error) {},
+			}
+			c := &Client{life: t.Context(), seeds: []string{"seed:1"}}
+			c.sharing = sharing{members: []string{"member:1"}, relays: listed}
+			for _, addr := range []string{"seed:1", "member:1", "back:1", "gone:1", "revoked:1"} {
+				link := caller.Link(t.Context(), addr)
+				f := &gateway.Frontend{Addr: addr, Session: link}
+				c.links.frontends = append(c.links.frontends, f)
+			}
+			synctest.Wait()
+			c.links.linkTo("revoked:1").Session().IsRevoked = true
+			r := c.NewRouter()
+			r.Close() // This ends watchRelays, which would dial.
+			synctest.Wait()
+			r.detours.areBarred = nil
+			tried := map[string]bool{}
+			for range 2 * rosterPeriod / time.Second {
+				time.Sleep(time.Second)
+				if detour, isDue := r.detours.search(); isDue {
+					tried[detour] = true
+				}
+			}
+			want := map[string]bool{"via/back:1": true}
+			for _, relay := range listed {
+				want[detourPrefix+relay] = true
+			}
+			if !maps.Equal(tried, want) {
+				t.Errorf("after a roster with %v, it tries %v", listed, tried)
+			}
+		})
+	}
 }
