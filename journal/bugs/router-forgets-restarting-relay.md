@@ -20,3 +20,5 @@ No relay's word is taken for that, and under TLS a detour is still a tunnel to a
 **What is left,** by reading. A Router from the function `NewRouter` has no sessions. It still knows only its seeds, and the relays of the last list that reached it.
 
 **Test.** `TestARouterSearchesTheRelaysWithWhichItsClientHasASession`.
+On real processes, the scene failed in 8 of 9 runs without the fix, and in none of 10 with it, with and without TLS.
+With the relay down for 6 s longer before the cut, the old code passed twice. Why was not found out.
