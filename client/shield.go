@@ -26,6 +26,16 @@ func (c *Client) isInOutage() bool {
 	return c.gateway.IsInOutage()
 }
 
+// copyGapFor is the least time between the batches that go to a frontend over TCP as well as in a
+// datagram. Such a copy brings acknowledgements, retransmissions and a second answer, so copies of
+// all a fleet's probes would keep a member's link full. The lock must be held.
+func (c *Client) copyGapFor(f *gateway.Frontend) time.Duration {
+	if !c.gateway.Shields(f) {
+		return 0
+	}
+	return c.gateway.Fleet().CheckGap()
+}
+
 // hasShieldedSession says whether lookups must use shieldedLookups. The lock must be held.
 func (c *Client) hasShieldedSession() bool {
 	return slices.ContainsFunc(c.links.frontends, func(f *gateway.Frontend) bool {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -201,6 +202,41 @@ func TestALargeFleetsLookupsReachTheMembersOnlyInTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A member whose link is full seems as silent as one whose datagrams are blocked. Only a copy over
+// TCP tells them apart, so copies must be rare, but must not stop.
+func TestALargeFleetSeldomCopiesItsProbesToTCP(t *testing.T) {
+	inLargeCluster(t, func(t *testing.T, _ *largeCluster, c *Client) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		members := 0
+		for _, f := range c.links.frontends {
+			session := sessionOf(f)
+			session.HeardDatagram()
+			var copiedAt []time.Duration
+			for now := time.Duration(0); now < 30*time.Second; now += 500 * time.Millisecond {
+				_, isCopied := session.Route(now, true)
+				if isCopied {
+					copiedAt = append(copiedAt, now)
+				}
+			}
+			if !strings.HasPrefix(f.Addr, "member") {
+				if len(copiedAt) != 59 {
+					t.Errorf("%s got %d copies of 59 late retries", f.Addr, len(copiedAt))
+				}
+				continue
+			}
+			members++
+			want := []time.Duration{13500 * time.Millisecond, 27 * time.Second}
+			if !slices.Equal(copiedAt, want) {
+				t.Errorf("a member got copies at %v, want %v", copiedAt, want)
+			}
+		}
+		if members != 3 || len(c.links.frontends) == members {
+			t.Errorf("%d of %d sessions are with members", members, len(c.links.frontends))
+		}
+	})
 }
 
 func TestALargeFleetsFullFramesGoThroughRelays(t *testing.T) {

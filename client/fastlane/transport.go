@@ -41,6 +41,8 @@ type Transport struct {
 	silentChecks atomic.Int32
 	// minSilence is the least silence before any copy. It is set once, before the first use.
 	minSilence time.Duration
+	// copyGap is from SpaceCopies.
+	copyGap time.Duration
 }
 
 // Route says how to send a request: as a datagram, over the connection, or both.
@@ -55,7 +57,8 @@ func (t *Transport) Route(now time.Duration, retry bool) (datagram, connection b
 		t.backoff -= t.backoff / 16
 	}
 	silence := now - t.silentSince
-	tooSoon := t.copied.Load() && now-t.copiedAt < copyEvery
+	tooSoon := silence < t.copyGap ||
+		(t.copied.Load() && now-t.copiedAt < max(copyEvery, t.copyGap))
 	neededSilence := max(silentAfter, t.minSilence, t.backoff)
 	// A peer that is seldom asked, such as a standby, may never get a retry. So after 1 s of
 	// silence, a first attempt is copied too.
@@ -70,6 +73,10 @@ func (t *Transport) Route(now time.Duration, retry bool) (datagram, connection b
 	}
 	return true, true
 }
+
+// SpaceCopies sets the least silence before a copy, and the least time to the next. It is for a
+// peer whose link may be full. Only the goroutine that may call Route may call it.
+func (t *Transport) SpaceCopies(gap time.Duration) { t.copyGap = gap }
 
 // SuspectLoss counts the silence from the given time, at which a request was sent that is still
 // unanswered. A late answer to an earlier request may have come since, and would otherwise delay

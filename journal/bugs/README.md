@@ -431,6 +431,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [next-leader-without-dns](next-leader-without-dns.md): while DNS was down, a gateway could not reach a range's next leader.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
+- [probes-copied-to-tcp](probes-copied-to-tcp.md): a large fleet copied its probes to TCP, which kept the members' links full.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
 - [queue-taken-for-silence](queue-taken-for-silence.md): gateways take a sudden queue for silence, and feed it.
 - [quiet-gateway-stays-abroad](quiet-gateway-stays-abroad.md): a quiet gateway does not return to its own zone.

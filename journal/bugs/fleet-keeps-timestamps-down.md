@@ -10,7 +10,11 @@
 
 **Fix and cost.** Those of [the shield](../shield.md): a large fleet opens no tunnels in an outage, and the relays share one budget for them.
 
-**What is left.** The return is still slow. In three plays of that scene, 0 to 64% of the requests were answered promptly in the first 10 s, and at least 81% in the next 10 s.
-A fourth play, on a machine with far more work than cores, still showed the collapse.
+**What is left.** The tunnels were one cause, and [copies of probes](probes-copied-to-tcp.md) another. Without both, **the scene still fails in 4 plays of 15:** only 62 to 77% of the requests
+were answered within 1 s, 10 to 20 s after the return. All 15 were served well 20 to 30 s after it. Nine more plays, with counters of packets, passed.
+
+In the slowest of those, queues of 0.2 to 0.4 s formed within seconds of the return, and leaders came and went. The members' own datagrams took up to half of a link, and so at times did the gateways' TCP.
+Most gateways then often fell back on the members, which kept the links full for up to 10 s more. Which of these matters most is unknown, and no simulator has those packets, so no test shows it.
+Handshakes at a sixth of their rate did not mend it: one play of nine failed, and the queues were as long.
 
 **Tests.** `TestALargeFleetsLookupsReachTheMembersOnlyInTurn`, and the mutants in `TestMutantsOfTheMembersShieldAreCaught`.

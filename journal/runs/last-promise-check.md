@@ -42,7 +42,7 @@ All 128 were played unchanged on the last code, 24 at a time, and 124 held.
 
 | script | result |
 |---|---|
-| fleet-keeps-timestamps-down | **It showed in 2 runs of 3.** Once, with little else running, timestamps were still collapsed 30 to 40 s after the fault. It had held in one run at c4ece6f1, so a regression is not ruled out. |
+| fleet-keeps-timestamps-down | **It showed in 2 runs of 3.** Once, with little else running, timestamps were still collapsed 30 to 40 s after the fault. It was [no regression, and is now mended in part](../bugs/probes-copied-to-tcp.md). |
 | quiet-gateway-stays-abroad | It showed beside the 23 others, and held in both runs afterwards. |
 | refused-directory-is-rewritten | It shows, since it runs release 0.1.1, which cannot change. |
 | stock-start-beside-cut-leader | It shows, since a new cluster refuses `WrapPD` alone. Adapted to `stockclient.Dial`, its scene passed at c4ece6f1. |

@@ -111,6 +111,8 @@ func TestMutantsOfTheMembersShieldAreCaught(t *testing.T) {
 			"&& isHalfFull(keys)", "|| true", "the members got"},
 		"an outage draws tunnels": {"TestALargeFleetsLookups", lookups,
 			"c.sharing.inTouchAt < patience", "c.sharing.inTouchAt < -patience", "tunnels"},
+		"each probe is copied to TCP": {"TestALargeFleetSeldomCopies", lookups,
+			"!c.gateway.Shields(f)", "true", "a member got copies"},
 		"the feed prefers no relay": {"TestALargeFleetTakesTheFeed", "client/feedsource.go",
 			"return f.isShielded", "return false", "the members got"},
 		"a handshake needs no turn": {"TestAFleetConnects", "client/dialturns.go",
