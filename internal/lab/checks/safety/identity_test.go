@@ -66,7 +66,7 @@ func startStorage(t *testing.T, config cluster.Config) *storage {
 func (s *storage) findLeader() {
 	leader := labtest.Leader(s.t, s.Cluster)
 	status := labtest.Status(s.t, s.Cluster, leader)
-	conn, err := s.Dialer().GRPC(leader.Addr, labtest.RepeatThroughElections)
+	conn, err := s.GRPCToLeader(s.t.Context(), leader, labtest.RepeatThroughElections)
 	labtest.Must(s.t, err)
 	s.t.Cleanup(func() { conn.Close() })
 	s.pd = pdpb.NewPDClient(conn)
