@@ -17,10 +17,12 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -91,7 +93,12 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
+	goFlags, err := exec.CommandContext(ctx, "go", "env", "GOFLAGS").Output()
+	if err != nil {
+		return nil, fmt.Errorf("go env GOFLAGS: %w", err)
+	}
 	r := &runner{dir: dir, cores: *cores, detectsRaces: *race, out: os.Stdout}
+	r.goFlags = strings.TrimSpace(string(goFlags))
 	began := time.Now()
 	if err := r.build(ctx, jobs); err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type runner struct {
 	dir          string
 	cores        int
 	detectsRaces bool
+	// goFlags is the user's GOFLAGS.
+	goFlags string
 
 	mu       sync.Mutex // guards the fields below
 	out      io.Writer
@@ -131,6 +133,8 @@ func (r *runner) execute(ctx context.Context, j job) (output string, took timing
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.Env = append(cmd.Environ(), labtest.BuildsVariable+"="+r.dir)
+	// Many tests compile mutants, on every core at once. That must not make a leader late.
+	cmd.Env = append(cmd.Env, "GOFLAGS="+r.goFlags+" -toolexec=nice")
 	if j.quotesOnly {
 		cmd.Env = append(cmd.Env, mutant.QuotesOnlyVariable+"=1")
 	}

@@ -33,8 +33,8 @@ func awaitWordsInStatus(t *testing.T, c *cluster.Cluster, words string) {
 	})
 }
 
-func startWithAKey(t *testing.T) *cluster.Cluster {
-	c := labtest.Start(t, cluster.Config{Stores: 3})
+func startWithAKey(t *testing.T, members int) *cluster.Cluster {
+	c := labtest.Start(t, cluster.Config{Members: members, Stores: 3})
 	db := labtest.DB(t, c)
 	defer db.Close()
 	labtest.Must(t, db.Put(labtest.Context(t), []byte("k"), []byte("kept")))
@@ -66,7 +66,7 @@ func swapAddresses(t *testing.T, a, b *cluster.Node) {
 // swaps each node returns to an address that it has had before.
 func TestStorageNodesSwapAddressesAndNoneIsTakenForLost(t *testing.T) {
 	t.Parallel()
-	c := startWithAKey(t)
+	c := startWithAKey(t, 3)
 	for _, first := range []int{0, 0, 1} {
 		swapAddresses(t, c.Stores[0], c.Stores[1])
 		labtest.Must(t, c.Stores[first].Start())
@@ -80,11 +80,13 @@ func TestStorageNodesSwapAddressesAndNoneIsTakenForLost(t *testing.T) {
 	}
 }
 
-// Two nodes are listed at the address, and the empty one may name either of them.
+// Two nodes are listed at the address, and the empty one may name either of them. There is one
+// member, since a new leader cannot tell that the wiped node has worked at that address, and so
+// waits for it at its former one.
 func TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt(t *testing.T) {
 	t.Parallel()
 	for taker := range 2 {
-		c := startWithAKey(t)
+		c := startWithAKey(t, 1)
 		swapAddresses(t, c.Stores[0], c.Stores[1])
 		n := c.Stores[taker]
 		labtest.Must(t, n.Start())
@@ -101,7 +103,7 @@ func TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt(t *testing.T) {
 
 func TestStatusNamesANodeThatNobodyCanCall(t *testing.T) {
 	t.Parallel()
-	c := startWithAKey(t)
+	c := startWithAKey(t, 3)
 	added, err := c.Add(cluster.Store)
 	labtest.Must(t, err)
 	mistyped := unusedAddr(t)
@@ -124,7 +126,7 @@ func TestStatusNamesANodeThatNobodyCanCall(t *testing.T) {
 
 func TestAGroupWithoutABackupMovesToNewAddresses(t *testing.T) {
 	t.Parallel()
-	c := startWithAKey(t)
+	c := startWithAKey(t, 3)
 	_, err := labtest.Run(t, "pause", "--addr", c.AddrFlag())
 	labtest.Must(t, err)
 	first := labtest.Leader(t, c)

@@ -166,6 +166,8 @@ func processorTime(n *cluster.Node) time.Duration {
 // After a restore no range has a route until it has reported, and each report must be confirmed by
 // another node. Nodes that are all honest and answer at once must get their routes without having
 // their reports rejected. The group has one member, so that no election disturbs the flood.
+//
+//suite:quiet
 func TestEveryRangeHasARouteSoonAfterARestore(t *testing.T) {
 	labtest.Heavy(t)
 	for _, ranges := range []int{32_000, 640_000} { // The first is the control.

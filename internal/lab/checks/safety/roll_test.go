@@ -184,14 +184,22 @@ func TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers(t *testin
 	leader := labtest.Leader(t, s.Cluster)
 	s.mustRun("member", "prefer", leader.Name)
 	cluster.Partition([]*cluster.Node{leader}, s.Stores)
-	first := s.ledger().Latest
+	// Only renewals within one term of that member count, since any other reaches the keepers.
+	var term uint64
+	var first roll.Roll
 	labtest.Await(t, func() error {
-		if l := s.ledger(); !l.IsSettled || l.Latest.Version.Serial < first.Version.Serial+2 {
+		l := s.ledger()
+		status := labtest.Status(t, s.Cluster, leader)
+		if status.Leader != leader.Name {
+			return fmt.Errorf("%q leads", status.Leader)
+		}
+		if status.Term != term {
+			term = status.Term
+			first = s.ledger().Latest
+		}
+		if !l.IsSettled || l.Latest.Version.Serial < first.Version.Serial+2 {
 			return fmt.Errorf("the roll is %+v", l)
 		}
 		return nil
 	})
-	if now := labtest.Leader(t, s.Cluster); now != leader {
-		t.Errorf("%s has taken over, so this shows nothing", now.Name)
-	}
 }

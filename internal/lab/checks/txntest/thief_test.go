@@ -145,7 +145,7 @@ func TestANodeDecidesNothingInARangeThatHasLeftIt(t *testing.T) {
 }
 
 func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true})
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, TLS: true})
 	var refusal atomic.Pointer[error]
 	db := labtest.DB(t, c, onWire(func(e exchange) error {
 		err := e.send()

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -81,6 +82,10 @@ func TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback(t *testing.T) {
 	upgradeBesideOldGateways(t, labtest.Release011)
 }
 
+// failedToOpen is all that a benchmark says if TiKV's client-go, which 0.1.1 uses, is opened just
+// as the leader changes.
+var failedToOpen = regexp.MustCompile(`^meridian-lab: no coordinator answered .*context canceled`)
+
 // The old benchmarks stand for old gateways. They check every answer, and fail at a wrong one.
 func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
 	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
@@ -94,9 +99,14 @@ func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
 		gateways.Go(func() {
 			args := strings.Fields("bench " + load + " --duration=20s --addr " + r.AddrFlag())
 			args = append(args, "--certs", r.Certs(trust.Gateway))
+			bench := func() ([]byte, error) {
+				return exec.CommandContext(labtest.Context(t), r.old, args...).CombinedOutput()
+			}
 			for ctx.Err() == nil {
-				bench := exec.CommandContext(labtest.Context(t), r.old, args...)
-				said, err := bench.CombinedOutput()
+				said, err := bench()
+				if failedToOpen.Match(said) {
+					said, err = bench()
+				}
 				t.Logf("%s:\n%s", load, said)
 				if err != nil {
 					t.Errorf("%s: %v", load, err)
