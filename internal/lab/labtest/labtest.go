@@ -103,8 +103,19 @@ func Must(t testing.TB, err error) {
 }
 
 // Run runs meridian with these arguments, and returns what it printed to stdout. An error holds its
-// stderr.
+// stderr. Like an operator, it tries again for a moment if a new leader refuses to act on a range
+// that has yet to report to it.
 func Run(t testing.TB, args ...string) (string, error) {
+	t.Helper()
+	printed, err := runOnce(t, args...)
+	for end := time.Now().Add(5 * time.Second); metUnreportedRange(err) && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+		printed, err = runOnce(t, args...)
+	}
+	return printed, err
+}
+
+func runOnce(t testing.TB, args ...string) (string, error) {
 	t.Helper()
 	binary := Binary(t)
 	cmd := exec.CommandContext(Context(t), binary, args...)

@@ -25,6 +25,10 @@ func MetElection(err error) bool {
 	return failure.Code() == codes.Unavailable && saysSo
 }
 
+func metUnreportedRange(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "its leader is gone; try again in a moment")
+}
+
 // ThroughElections runs calls again for as long as they meet an election, and at most for Timeout.
 // Unlike Await, it returns any other error at once.
 func ThroughElections(ctx context.Context, calls func() error) (err error) {

@@ -32,6 +32,10 @@ func (p *Planner) awaitsScan() bool {
 	return confirmed && !p.takeover.hasComparedAll
 }
 
+// awaitsFirstReview says that every range has been heard of in this term, so that status no longer
+// warns of missing reports, while the counts may still lack the last of them.
+func (p *Planner) awaitsFirstReview() bool { return p.ranges.AllFresh() && !p.takeover.hasCaughtUp }
+
 // labelsDigest hashes all that rules ask of the nodes, in no order.
 func (p *Planner) labelsDigest() (sum uint64) {
 	var text []byte

@@ -33,7 +33,8 @@ type Progress struct {
 	Blocked int `json:"blocked"`
 	// Misplaced ranges break their rule, or are on a draining node.
 	Misplaced int `json:"misplaced"`
-	// Reviewing says that Misplaced may be too low, since the rules or a node have just changed.
+	// Reviewing says that the counts may be too low, since the leader, the rules or a node have
+	// just changed.
 	Reviewing bool `json:"reviewing,omitempty"`
 	// Misled ranges have yet to pass their lead to a node that their rule prefers.
 	Misled int `json:"misled"`
@@ -84,7 +85,7 @@ func (c *counts) add(t *task, times int) {
 // Progress visits no range.
 func (p *Planner) Progress() Progress {
 	progress := p.tasks.counts.Progress
-	progress.Reviewing = p.isReviewingRules() || p.awaitsScan()
+	progress.Reviewing = p.isReviewingRules() || p.awaitsScan() || p.awaitsFirstReview()
 	progress.Copies = p.budgets.cluster.copies
 	progress.BytesPerS = p.budgets.cluster.reserved.BytesPerS
 	progress.BytesInFlight = p.budgets.cluster.reserved.BytesInFlight

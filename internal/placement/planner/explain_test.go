@@ -36,3 +36,28 @@ func TestANodeMayLeadMoreUntilItsRangesHaveReported(t *testing.T) {
 	p.now = time.Hour
 	expectAfter("a long silence", nil, false)
 }
+
+// Only the planner knows that a range has fewer replicas than its rule asks for.
+func TestProgressNeverHidesAShortRangeAtTheStartOfATerm(t *testing.T) {
+	m := rangemap.New()
+	m.BeginTerm(0)
+	for id := range rangemap.NodeID(3) {
+		m.PutNode(rangemap.NodeRecord{ID: id + 1, State: rangemap.Serving}, 0)
+		if err := m.Heartbeat(id+1, rangemap.NodeStats{}, true, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p := New(m, DefaultPolicy(), 1)
+	p.Plan(time.Millisecond)
+	err := m.Report(rangemap.Range{
+		ID: 7, Epoch: rangemap.Epoch{Version: 1, ConfVer: 1}, Leader: 2, Fresh: true,
+		Replicas: []rangemap.Replica{{ID: 8, Node: 1}, {ID: 9, Node: 2}},
+	})
+	if got := p.Progress(); err != nil || (got.Degraded == 0 && !got.Reviewing) {
+		t.Fatalf("between the report and the next round, nothing shows: %+v (%v)", got, err)
+	}
+	p.Plan(100 * time.Millisecond)
+	if got := p.Progress(); got.Degraded != 1 || got.Reviewing {
+		t.Fatalf("after that round, the progress is %+v", got)
+	}
+}

@@ -187,6 +187,7 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 	p.reviewChangedNodes()
 	p.reviewDue()
 	p.continueScan()
+	p.noteCatchingUp()
 
 	p.topUpRates()
 	if !p.nodes.mostlySilent || slices.ContainsFunc(p.nodes.all, p.isLongSilent) {

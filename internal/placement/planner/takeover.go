@@ -48,6 +48,9 @@ type takeover struct {
 	// hasComparedAll says that this leader, or those before it, have compared every range with the
 	// present rules and labels.
 	hasComparedAll bool
+	// hasCaughtUp says that a round has ended with every range fresh, no report left to review, and
+	// any scan begun.
+	hasCaughtUp bool
 
 	// balanceReady is set, at balanceReadyAt and for the rest of the term, once so many ranges are
 	// fresh that nodes can be compared by their totals.
@@ -108,6 +111,13 @@ func (p *Planner) continueScan() {
 	for i := 1; i < hurriedStrides && !s.hasComparedAll; i++ {
 		p.mayPause()
 		p.scanOneStride()
+	}
+}
+
+func (p *Planner) noteCatchingUp() {
+	_, confirmed := p.ranges.LastConfirmed()
+	if p.ranges.AllFresh() && p.ranges.Backlog() == 0 && (!confirmed || p.takeover.scanned > 0) {
+		p.takeover.hasCaughtUp = true
 	}
 }
 
