@@ -62,3 +62,16 @@ func TestALateAnswerDoesNotPutOffTheCopyOfALaterRequest(t *testing.T) {
 		t.Error("the retry did not go over the connection")
 	}
 }
+
+func TestACallersOwnRequestsDoNotShowThatDatagramsGetThrough(t *testing.T) {
+	for kind, isAnswer := range map[Kind]bool{
+		Ping: false, Ask: false, Poll: false, Pong: true, Answer: true, PollReply: true,
+	} {
+		s := &CallerSession{Session: &Session{ID: 7}}
+		var p Packet
+		f, _ := Parse(s.Seal(&p, Frame{Kind: kind, Serial: 1}))
+		if isOpened := s.Open(&p, &f); isOpened != isAnswer || s.UsesDatagrams() != isAnswer {
+			t.Errorf("kind %d: opened %t, uses datagrams %t", kind, isOpened, s.UsesDatagrams())
+		}
+	}
+}
