@@ -56,6 +56,8 @@ type Config struct {
 	Cluster func() uint64
 	Members func() []string
 	Leader  func() string
+	// IsInTouch says whether this process hears a member, and that member a leader.
+	IsInTouch func(addr string) bool
 	// Probe takes a timestamp through this process's frontend, unless ctx ends first.
 	Probe func(ctx context.Context)
 	// These are nil in a relay. Self returns the member's address, and Lead fails unless it leads.

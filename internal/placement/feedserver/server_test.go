@@ -128,3 +128,13 @@ func TestFetchesWaitAtTheGateAndChangesPassThem(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	})
 }
+
+func TestARelayAsksOnlyTheFollowersThatItIsInTouchWith(t *testing.T) {
+	s := &Server{Config: Config{
+		Members:   func() []string { return []string{"a:1", "b:1", "c:1", "d:1", "e:1"} },
+		IsInTouch: func(addr string) bool { return addr == "a:1" || addr == "d:1" },
+	}}
+	if got := s.followersInTouch("a:1"); !slices.Equal(got, []string{"d:1"}) {
+		t.Fatalf("it would ask %v", got)
+	}
+}

@@ -120,16 +120,13 @@ func (s *Server) pay(ctx context.Context, worked time.Duration) {
 // relays. If that gives no answer, as over a cut link, it goes through another member for a while.
 // That member may be following this one, and then it soon declines.
 func (s *supplier) followAny(ctx context.Context, leader string) error {
-	isMember := s.Self != nil
-	others := slices.DeleteFunc(slices.Clone(s.Members()), func(addr string) bool {
-		return addr == leader || (isMember && addr == s.Self())
-	})
+	others := s.followersInTouch(leader)
 	if len(others) == 0 {
 		return s.follow(ctx, leader)
 	}
 	usual := leader
 	detour := others[rand.IntN(len(others))]
-	if !isMember {
+	if isRelay := s.Self == nil; isRelay {
 		usual, detour = detour, usual
 	}
 	answersBefore := s.answers
@@ -139,6 +136,14 @@ func (s *supplier) followAny(ctx context.Context, leader string) error {
 	ctx, cancel := context.WithTimeout(ctx, detourTime)
 	defer cancel()
 	return s.follow(ctx, detour)
+}
+
+// followersInTouch are the followers worth asking, since a call over a cut link takes seconds to
+// fail.
+func (s *Server) followersInTouch(leader string) []string {
+	return slices.DeleteFunc(slices.Clone(s.Members()), func(addr string) bool {
+		return addr == leader || (s.Self != nil && addr == s.Self()) || !s.IsInTouch(addr)
+	})
 }
 
 // follow publishes each of a member's editions once it has all of it, until that fails.

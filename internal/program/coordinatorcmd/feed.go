@@ -15,6 +15,7 @@ func startFeed(
 	config.Cluster = group.Cluster
 	config.Members = group.Members
 	config.Leader = group.Leader
+	config.IsInTouch = fe.ReachesLeaderThrough
 	config.Probe = func(ctx context.Context) { _, _, _ = fe.Take(ctx, 1) }
 	server := feedserver.New(config)
 	fe.TakeFeeds(func(q *frontend.FeedRequest, body []byte) { server.Serve(q, body) })

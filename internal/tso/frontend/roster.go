@@ -190,6 +190,14 @@ func (fe *Frontend) Frontends() []fastlane.Frontend {
 	return slices.Clone(fe.roster.listed())
 }
 
+// ReachesLeaderThrough says whether this frontend has a session with a member, and has not been
+// told that the member hears no leader.
+func (fe *Frontend) ReachesLeaderThrough(addr string) bool {
+	_, isLeaderless := fe.roster.leaderless.Load(addr)
+	isUp := func(link *fastlane.Link) bool { return link.Addr == addr && link.Session() != nil }
+	return !isLeaderless && slices.ContainsFunc(*fe.loops[0].links.Load(), isUp)
+}
+
 // Busy says whether some member's frontend is busy, so that the members have little to spare for
 // other work.
 func (fe *Frontend) Busy() bool {
