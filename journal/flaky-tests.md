@@ -152,6 +152,28 @@ The test is marked as needing idle cores, but was given 9 of 32, by its average 
 
 So it is no regression, but **payments on a few hot accounts do starve on saturated cores,** and that is not fixed. The test now runs alone. Its limits, load and seed are the same, and it meets less contention.
 
+## Elections that no test had planned
+
+`TestTimestampsOutlastTheStorageNodesUntilAMemberFailsToo` failed in CI, on code that had passed the whole suite. Its client was connected to the first leader. An election came, the test killed a follower,
+and that was the first leader. Every test of storage nodes in `safety` shared that connection, which now follows the leader after a failed call.
+
+Three of the four full runs before it had each failed one test, never the same, so we looked for the next ones. Every process of every cluster was paused for 40 to 240 ms at random,
+on 18 cores that were given two to four times their load. The first such run repeated the failure of CI.
+
+| what failed | cause | change |
+|---|---|---|
+| `TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers` | Another member led at the end. | It counts only the renewals within one term of the cut member. |
+| `TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt` | A new leader has no stamps of the wiped node, so it waits for that node at its former address, and does not call it lost. That is safe. | One member. |
+| The same | [healthy-before-first-review](bugs/healthy-before-first-review.md) | The product is fixed. |
+| `TestARevokedStorageNodeIsNotCalled` | An election came while `cert revoke` waited for a keeper. | One member. |
+| `TestPowerCutWithTwoNodesGone` | A new leader had not listened for 10 s, and rightly refused `node remove`. | It asks again after that one refusal. |
+| `TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` | A new leader refused to split a range that had yet to report. | `labtest.Run` asks again after that one refusal, for 5 s. |
+| `TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback` | The old benchmark's `client-go` failed to open during a change of leader. | That benchmark is started once more. |
+| `TestEveryRangeHasARouteSoonAfterARestore` in `fullsize` | Starved, it made steady progress, but not within its 90 s. | It is among the quiet tests. |
+| `TestALoopWithADeadlineForEachTryGetsItsTurn` | [own-datagrams-are-heard](bugs/own-datagrams-are-heard.md) | The product is fixed. |
+
+Tests compile their mutants on every core at once, which we take to be what makes leaders late in CI. The suite now runs those compilers under `nice`. We did not measure what that gains.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -430,6 +430,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [next-leader-without-dns](next-leader-without-dns.md): while DNS was down, a gateway could not reach a range's next leader.
+- [own-datagrams-are-heard](own-datagrams-are-heard.md): a client took its own requests for answers, and got no timestamp.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [probes-copied-to-tcp](probes-copied-to-tcp.md): a large fleet copied its probes to TCP, which kept the members' links full.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.
@@ -444,6 +445,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three served nothing for 40 s, in a storm that killed a voter during a demotion.
 - [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
 - [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
+- [relay-feed-draws-unreachable-members](relay-feed-draws-unreachable-members.md): a relay that reached one follower had no route feed for up to two minutes.
 - [relay-handshakes](relay-handshakes.md): gateways ask a relay for revocations every 22 s, for ever.
 - [rollback-stops-relayed-gateways](rollback-stops-relayed-gateways.md): after a revocation, a member of 0.1.0 stops gateways that reach only relays.
 - [router-cluster](router-cluster.md): a gateway took routes from another cluster.
@@ -561,6 +563,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## What operators are told
 
+- [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.
 - [busy-leader-makes-drain-exit-2](busy-leader-makes-drain-exit-2.md): a busy leader made `drain` exit 2 while the drain went on.
 - [deleted-directory-blamed-on-disk](deleted-directory-blamed-on-disk.md): `status` said that a sound disk "hangs or is full".
