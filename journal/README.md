@@ -211,6 +211,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [promise-check-of-fleets](runs/promise-check-of-fleets.md) | Its scenarios for large fleets, bad links between members, digests and contention. |
 | [promise-check-of-the-shield](runs/promise-check-of-the-shield.md) | A record under TLS, with five members, relays and a large fleet, judged by another checker. |
 | [last-promise-check](runs/last-promise-check.md) | Each promise as held, broken or not checked, with upgrades, rollbacks and the fuzzers. |
+| [later-promise-check](runs/later-promise-check.md) | The same for the core, after the fixes that the check above led to. |
 | [promise-check-beside-lasting-faults](runs/promise-check-beside-lasting-faults.md) | A record of the clients under TLS, in uneven zones, beside faults that stay. |
 | [check-of-the-leads](runs/check-of-the-leads.md) | Which leads could be shown, which held, and which were not examined. |
 | [promise-check-of-recoveries](runs/promise-check-of-recoveries.md) | A record of every client, through power cuts, recoveries and a restore, with a verdict on each promise. |

@@ -1,7 +1,7 @@
-# The last check of every promise
+# A check of every promise, on c4ece6f1
 
 Three independent checks, by models that had written none of the code, ran on commit c4ece6f1. Each had three cores of a crowded machine, so **no stated time was judged**.
-The ids are those of the 139 promises of 92fad4cc. Each bug's entry says what has been done since. The whole check was not repeated after those fixes.
+The ids are those of the 139 promises of 92fad4cc. Each bug's entry says what has been done since. [A later check](later-promise-check.md) repeated most of it after those fixes.
 
 | part | faults | what was recorded and checked |
 |---|---|---|
