@@ -92,20 +92,6 @@ func (s *storage) mustRun(args ...string) {
 	})
 }
 
-// removeSilent gives up nodes that do not run. It asks again only while the leader has listened too
-// briefly to know that they are silent, which begins anew at each election.
-func (s *storage) removeSilent(ids ...string) (err error) {
-	s.t.Helper()
-	labtest.Await(s.t, func() error {
-		_, err = s.run(append([]string{"node", "remove", "--yes"}, ids...)...)
-		if err != nil && strings.Contains(err.Error(), "a new leader began to listen") {
-			return err
-		}
-		return nil
-	})
-	return err
-}
-
 func (s *storage) must(errs ...error) {
 	s.t.Helper()
 	labtest.Must(s.t, errors.Join(errs...))
@@ -725,7 +711,8 @@ func TestPowerCutWithTwoNodesGone(t *testing.T) {
 			time.Sleep(15 * time.Second)
 			s.findLeader()
 			for _, ids := range commands {
-				s.must(s.removeSilent(ids...))
+				// A new leader refuses until it has listened, and has heard who waits.
+				s.mustRun(append([]string{"node", "remove", "--yes"}, ids...)...)
 			}
 			time.Sleep(8 * time.Second)
 			everything := &pdpb.BatchScanRegionsRequest{
