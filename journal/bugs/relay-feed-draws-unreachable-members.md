@@ -12,6 +12,6 @@
 
 **Not taken.** Trying the followers in turn. Three that are cut off would still cost 36 s.
 
-**Cost.** A relay that is in touch with no follower takes the feed from the leader.
+**Cost.** A relay that is in touch with no follower takes the feed from the leader for a minute. That can also happen just after an election.
 
 **Test.** `TestARelayAsksOnlyTheFollowersThatItIsInTouchWith` in `internal/placement/feedserver`. It does not cover the frontend's judgement, which only the scene on real processes has shown.

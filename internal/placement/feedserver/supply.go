@@ -122,7 +122,7 @@ func (s *Server) pay(ctx context.Context, worked time.Duration) {
 func (s *supplier) followAny(ctx context.Context, leader string) error {
 	others := s.followersInTouch(leader)
 	if len(others) == 0 {
-		return s.follow(ctx, leader)
+		return s.followBriefly(ctx, leader) // A follower may soon be in touch.
 	}
 	usual := leader
 	detour := others[rand.IntN(len(others))]
@@ -133,9 +133,13 @@ func (s *supplier) followAny(ctx context.Context, leader string) error {
 	if err := s.follow(ctx, usual); s.answers > answersBefore {
 		return err
 	}
+	return s.followBriefly(ctx, detour)
+}
+
+func (s *supplier) followBriefly(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, detourTime)
 	defer cancel()
-	return s.follow(ctx, detour)
+	return s.follow(ctx, addr)
 }
 
 // followersInTouch are the followers worth asking, since a call over a cut link takes seconds to
