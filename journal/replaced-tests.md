@@ -1395,3 +1395,20 @@ Of 55 tests of level 1 in `store`, 30 passed at level 2 on one seed. Fourteen of
 Most wait for an attestation or a check of stamps, which the notaries replace on purpose. `TestARestoredLeaderServesNothingBeforeItsNextHeartbeat` and
 `TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode` fail by serving the right value: they plant a doubt that only level 1 keeps. Those causes were read from the messages, and not traced.
 The tests of level 1 in `safety` and `drill` are as [the review](#a-review-of-the-loosened-tests) left them.
+
+## Changes for unplanned elections
+
+A model that wrote none of these changes read all since 6cece6d9, beside [their causes](flaky-tests.md#elections-that-no-test-had-planned). It ran none of the changed tests.
+
+| change | was the test wrong? | as strict? |
+|---|---|---|
+| The connection of `safety`'s storage tests follows the leader | Yes. It took the first leader to stay. | Yes. A failed call still fails. Each test that must ask a cut-off or recovered member has a connection of its own to it. |
+| `TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers` | Yes. It forbade an election. | Stricter. Another leader's renewals no longer count. |
+| `TestARevokedStorageNodeIsNotCalled` has one member | Yes. It judges the client, and took one outcome of the command for granted. | Yes, for the client. It no longer revokes an only keeper in a group of three. |
+| `TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt` has one member | Only in part. [The manual](../docs/storage-node.md) says that the empty node takes the silent one's place, and makes no exception for an election. | **No.** The assertions are the same, but the case that failed is left out. It costs time, and no answer. |
+| `TestPowerCutWithTwoNodesGone` repeats `node remove` | Yes. A new leader must refuse at first. | For the data, yes. **Looser** for the command: any error is now borne for two minutes. |
+| `labtest.Run` repeats one refusal for 5 s | Yes. The refusal itself says to try again. | Nearly. No test expects that refusal, but it is also borne where no election came. |
+| An old benchmark that fails to open is started once more | Yes. That failure is the old client's, and comes before any answer. | For answers, yes. One such failure in a row passes, and is not logged. |
+| `TestEveryRangeHasARouteSoonAfterARestore` is quiet | Yes. Its limit measured the machine. | The load and the limit are the same. It meets less contention. |
+| The suite compiles under `nice` | No test changed. | Yes. |
+| Mutants of `roll` and `groupsim` are moved, and others added | No. | Stricter. Each old one keeps its edit, test and harm. |
