@@ -163,11 +163,13 @@ on 18 cores that were given two to four times their load. The first such run rep
 | what failed | cause | change |
 |---|---|---|
 | `TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers` | Another member led at the end. | It counts only the renewals within one term of the cut member. |
-| `TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt` | A new leader has no stamps of the wiped node, so it waits for that node at its former address, and does not call it lost. That is safe. | One member. |
+| `TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt` | A new leader has no stamps of the wiped node, so it waits for that node at its former address, and does not call it lost. That is safe. | One member, and [a marked test](bugs/new-leader-forgets-that-a-node-moved.md). |
 | The same | [healthy-before-first-review](bugs/healthy-before-first-review.md) | The product is fixed. |
 | `TestARevokedStorageNodeIsNotCalled` | An election came while `cert revoke` waited for a keeper. | One member. |
 | `TestPowerCutWithTwoNodesGone` | A new leader rightly refused `node remove`: once it had not listened for 10 s, and once, by reading, it had not heard who waits for those nodes. | It asks again. |
 | `TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` | A new leader refused to split a range that had yet to report. | `labtest.Run` asks again after that one refusal, for 5 s. |
+| `TestLookingAndMovingByHand` | A new leader has no history of moves. | One member. |
+| `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` | By reading, the timestamps changed hands, and a member supported a server whose clock it had yet to hear. | It plays up to three rounds, and one must have no confirmation. |
 | `TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback` | The old benchmark's `client-go` failed to open during a change of leader. | That benchmark is started once more. |
 | `TestEveryRangeHasARouteSoonAfterARestore` in `fullsize` | Starved, it made steady progress, but not within its 90 s. | It is among the quiet tests. |
 | `TestALoopWithADeadlineForEachTryGetsItsTurn` | [own-datagrams-are-heard](bugs/own-datagrams-are-heard.md) | The product is fixed. |

@@ -1408,7 +1408,10 @@ A model that wrote none of these changes read all since 6cece6d9, beside [their 
 | `TestAnEmptyDiskAtATakenAddressReplacesTheNodeThatTookIt` has one member | Only in part. [The manual](../docs/storage-node.md) says that the empty node takes the silent one's place, and makes no exception for an election. | **No.** The assertions are the same, but the case that failed is left out. It costs time, and no answer. |
 | `TestPowerCutWithTwoNodesGone` repeats `node remove` | Yes. A new leader must refuse at first. | For the data, yes. **Looser** for the command: any error is now borne for two minutes. |
 | `labtest.Run` repeats one refusal for 5 s | Yes. The refusal itself says to try again. | Nearly. No test expects that refusal, but it is also borne where no election came. |
-| An old benchmark that fails to open is started once more | Yes. That failure is the old client's, and comes before any answer. | For answers, yes. One such failure in a row passes, and is not logged. |
+| An old benchmark that fails to open is started once more | Yes. That failure is the old client's, and comes before any answer. | For answers, yes. One such failure in a row passes. |
 | `TestEveryRangeHasARouteSoonAfterARestore` is quiet | Yes. Its limit measured the machine. | The load and the limit are the same. It meets less contention. |
 | The suite compiles under `nice` | No test changed. | Yes. |
 | Mutants of `roll` and `groupsim` are moved, and others added | No. | Stricter. Each old one keeps its edit, test and harm. |
+
+Two later changes have had no second reader. `TestLookingAndMovingByHand` has one member, so its commands are no longer forwarded. `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` needs one clean round of three,
+so it would miss a frontend that confirms only now and then. The case that the test of an empty disk left out now has [a marked test](bugs/new-leader-forgets-that-a-node-moved.md).

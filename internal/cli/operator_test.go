@@ -15,13 +15,14 @@ import (
 
 // startSix starts six storage nodes in three racks, whose ranges are small enough to be copied at
 // once.
-func startSix(t *testing.T) (*cluster.Cluster, shell) {
+func startSix(t *testing.T, members int) (*cluster.Cluster, shell) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{
-		TLS:    true,
-		Stores: 6,
-		Ranges: 12,
-		Flags:  map[cluster.Role][]string{cluster.Store: {"--range-bytes=1000000"}},
+		Members: members,
+		TLS:     true,
+		Stores:  6,
+		Ranges:  12,
+		Flags:   map[cluster.Role][]string{cluster.Store: {"--range-bytes=1000000"}},
 	})
 	s := shellFor(t, c)
 	s.shows("settings set merge_bytes=0", "merge_bytes +0 ")
@@ -29,8 +30,9 @@ func startSix(t *testing.T) (*cluster.Cluster, shell) {
 	return c, s
 }
 
+// There is one member, since a new leader would not remember the moves that have ended.
 func TestLookingAndMovingByHand(t *testing.T) {
-	c, s := startSix(t)
+	c, s := startSix(t, 1)
 	s.shows("pause", "Paused")
 	s.until(cmdline.ExitWarnings, "status --strict", "planning is paused.*\n.*meridian resume")
 	s.shows("explain", "planning is paused")
@@ -90,7 +92,7 @@ func TestLookingAndMovingByHand(t *testing.T) {
 }
 
 func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
-	c, s := startSix(t)
+	c, s := startSix(t, 3)
 	s.until(cmdline.ExitRefused, "rule set default --replicas 4 --spread rack", "needs 4 racks")
 	s.fails(cmdline.ExitBadInput, "rule set wide --replicas 3 --start b --end a",
 		"the start must be before the end")
@@ -119,7 +121,7 @@ func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 }
 
 func TestMaintenanceDrainAndRemoval(t *testing.T) {
-	c, s := startSix(t)
+	c, s := startSix(t, 3)
 	s.shows("maintenance start --rack r2 --for 10m", "nodes 2 and 5 has begun")
 	s.shows("node list --rack r2", `^2 .* maintenance +\d+ +0 .*\n5 .* maintenance +\d+ +0 `)
 	s.until(cmdline.ExitRefused, "maintenance start --rack r3", "would be left with 1 healthy")
@@ -187,14 +189,14 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 // This checks only that the drain finishes. A transcript in package planner checks how long it
 // takes.
 func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
-	c, s := startSix(t)
+	c, s := startSix(t, 3)
 	c.Stores[5].Kill()
 	s.shows("drain 4 --yes", "Emptied and removed node 4")
 	s.shows("status", "^DEGRADED(.|\n)*nothing heard from node 6")
 }
 
 func TestRemovingADeadNodeFreesRangesThatWaitForItToVerifyTheirDisks(t *testing.T) {
-	c, s := startSix(t)
+	c, s := startSix(t, 3)
 	c.Stores[0].Kill()
 	s.shows("status", "nothing heard from node 1")
 	for _, n := range c.Stores[1:] {

@@ -257,6 +257,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [disk-size](disk-size.md): a storage node reports 1 TB, whatever its disk has.
 - [dropped-log-space](dropped-log-space.md): deleted values kept their disk space in the log.
 - [failed-open-panic](failed-open-panic.md): a storage node whose start meets an I/O error can panic before it says why.
+- [new-leader-forgets-that-a-node-moved](new-leader-forgets-that-a-node-moved.md): after a failover, an empty node does not replace one that had moved to its address.
 - [frozen-node-misses-new-members](frozen-node-misses-new-members.md): a storage node that was paused while all members were replaced does not find the new ones.
 - [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burned a core and flooded its log.
 - [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.

@@ -105,6 +105,7 @@ func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
 			for ctx.Err() == nil {
 				said, err := bench()
 				if failedToOpen.Match(said) {
+					t.Logf("%s is started again, after: %s", load, said)
 					said, err = bench()
 				}
 				t.Logf("%s:\n%s", load, said)
