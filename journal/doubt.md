@@ -35,7 +35,7 @@ Nobody can see T. But a rollback of 2 s moves the offset between two processes' 
 - The first version counted a doubted voter's bound, on the argument that its holder is deposed anyway. Spin refuted that: the claimant promises last, so it still supports
   the holder while a forgotten promise is on its way (`no-doubt-of-bounds`).
 - With five members, a silent one may hold a vote or promise that the victim has forgotten, and complete a majority later. So a doubt lasts 2 s if two voters are left out.
-- A poll that reached the victim 0.5 s after it reached the leader hid 0.5 s of the rollback. The tolerance now shrinks as a check ages, and one of over 1.9 s must be made again.
+- A poll that reached the victim 0.5 s after it reached the leader hid 0.5 s of the rollback. The tolerance now shrinks as a check ages, and one of over 1.9 s must be made again ([now 1.5 s](bugs/racing-clock-beside-late-messages.md)).
 - A second reading, by a model with a storm of its own, found an older hole. After a floor, a member whose committed entries were lost still acknowledged them, since Raft
   does not compare those, and so it seemed to have stored a new era. An acknowledgement now names its entry's term.
 - The same reading found a leader that was put back and then corrected its time by the wall clocks, after which its replies counted. A wall clock is now a word like any other.

@@ -1,6 +1,6 @@
 # racing-clock-beside-late-messages: late messages, or a late poll, let a racing clock hide a rollback
 
-**Status:** open.
+**Status:** fixed. [A relay that lies](racing-clock-beside-lying-relay.md) can still use a late poll.
 
 **Found by** a second reading of [the fix for racing clocks](catching-up-clock-hides-rollback.md), by a model. Another model staged it, and found two more ways. It was shown only in the simulator.
 
@@ -30,18 +30,29 @@ They renew a contact as of their arrival too, so the voter does not doubt the le
 |---|---|---|
 | A message vouches as of its echo. | The second and third ways | Timestamps all but stop when members' round trips take 0.3 s. |
 | It vouches as of 0.15 s after its echo. | The second and third ways | The same, at 0.45 s. |
-| It vouches as of 0.2 s after its echo, a contact is renewed as of `EchoAge` before the arrival, and the tolerance is 1.5 s less the check's whole age. | No scene, and no seed of the storm | See below. |
+| It vouches as of 0.2 s after its echo, a contact is renewed as of `EchoAge` before the arrival, and the tolerance is 1.5 s less the check's whole age. | No scene, and no seed of the storm | Beside a dead member, a follower's pause of 1 s costs an election with floors. Gateways refuse proofs that honest relays have accepted. |
 
-The last try changes three lines, in `vouchBy`, `followContact` and `timestamp.AreFarApart`, and a scene fails without each. It was left out because ordinary faults and slow links pay for it:
+The last try moved the moment of a contact's renewal back. But that moment also measures how far the offset may drift, and how long a congested voter has been overdue. With a moment of its own for silence, the pause costs no floors.
 
-- Beside a dead member, a follower's pause of 1 s raises a doubt and costs an election with floors, so `TestWhatPutsAVoterInDoubt` fails. The mutant `solitude-is-no-nap` is masked too. The other tests of `groupsim` and `consensus` pass.
-- With round trips of 0.49 s between members, 35% fewer requests were answered within 0.1 s. At 0.47 s and below, none fewer were.
-- With round trips of 0.3 to 0.5 s and 30% loss, up to 4% fewer were answered.
+**Fix.** It has three parts, and a scene fails without each.
+
+1. A message vouches for the clock as of 0.2 s after its echo at the latest (`vouchBy`). So support outlasts a snapshot by at most 0.5 s.
+2. A contact's silence counts from when the peer last heard this member (`answeredAt`), and not from when its last message came.
+3. A frontend takes a check's whole age off the tolerance of 1.5 s (`showsRollback`). Gateways check proofs as before, so they blame no honest relay of any release.
+
+The sum is 2 s exactly, so it has no margin beyond the time that the race takes. No seed of the storm fails now, at any of the four rates.
+No format or message changes. The first two parts hold once the members are upgraded, and the third for each frontend that is. `spec/putback.pml` has no clocks, and assumes what this fix restores.
+
+**Cost.** In the simulator, with 20 seeds for each case before and after:
+
+- Single pauses of the leader or a follower of 0.1 to 0.3 s, and series of 25 such pauses of any member, cost the same stalls and elections, and no floors. So they do beside a dead member.
+- Beside a dead member, pauses of 0.6 to 1.4 s and cuts of 1 to 1.4 s cost the same as before too.
+
+Slow links pay for it:
+
+- With round trips of 0.49 s between members, 35% fewer requests were answered within 0.1 s, on three seeds. At 0.47 s and below, none fewer were.
+- With round trips of 0.3 to 0.5 s and 30% loss, up to 4% fewer were answered. That was measured for the last try, and not again.
 - By arithmetic, a check fails if its replies are made 0.75 s apart, and not 0.95 s, or if it takes 1.5 s, and not 1.9 s.
+- By reading, a member that hears its peers but is heard by none stops confirming timestamps after 0.5 s, and not 1 s.
 
-Its sum is 2 s exactly, so it has no margin beyond the time that the race takes. Gateways check proofs by the same tolerance, so they and the relays would have to be upgraded.
-By reading, it also refuses a proof that `client/lateproof_test.go` accepts, from a voter that lags by 1.4 s.
-
-**Cost.** Timestamps can go back after such a rollback. No hypervisor was tried, so it is not known whether one lets a clock catch up so fast.
-
-**Tests.** The three `TestARacingClockHidesNoRollbackBeside...` in `groupsim` are marked as expected to fail. `TestARacingClockHidesNoRollbackIfNothingIsLate` is their control.
+**Tests.** In `groupsim`, `TestARacingClockHidesNoRollbackBesideLateHeartbeats`, `...BesideAQueueOfMessages` and `...BesideALatePoll`, each with a mutant. `TestARacingClockHidesNoRollbackIfNothingIsLate` is their control.

@@ -42,6 +42,9 @@ type contact struct {
 	since time.Duration
 	// offset is the peer's running time less our own, which was renewedAt at the last measurement.
 	offset, renewedAt time.Duration
+	// answeredAt is the latest running time by which the peer is known to have heard us. Silence
+	// counts from then, since messages that answer nothing newer may all predate a rollback.
+	answeredAt time.Duration
 	// pauses are the sums of the two processes' long pauses. A new one ends the contact outright,
 	// since it could cancel out a rollback of the other process.
 	pauses [2]time.Duration
@@ -90,7 +93,7 @@ func (s sendings) excludes(moment time.Duration) bool {
 func (n *Node) ran() time.Duration { return n.Now - n.paused }
 
 func (n *Node) isInContact(p *peer) bool {
-	return p.contact.incarnation != 0 && n.ran()-p.contact.renewedAt <= maxGap
+	return p.contact.incarnation != 0 && n.ran()-p.contact.answeredAt <= maxGap
 }
 
 // followContact takes a message that answers this process. It returns false if the message is too
@@ -109,7 +112,7 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
 		(offset-c.offset).Abs() < maxShift && forgettable <= maxForgettable
 	if fits {
-		n.vouchBy(c)
+		n.vouchBy(c, m.Echo)
 	}
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift
@@ -120,7 +123,8 @@ func (n *Node) followContact(p *peer, m Message) bool {
 	} else if !n.hasJustRestarted(p, m.Header) {
 		c.since = n.Now
 	}
-	*c = contact{m.Incarnation, c.since, offset, n.ran(), pauses, n.allNaps, m.AllNaps}
+	answeredAt := max(c.answeredAt, n.ran()-m.EchoAge)
+	*c = contact{m.Incarnation, c.since, offset, n.ran(), answeredAt, pauses, n.allNaps, m.AllNaps}
 	return true
 }
 

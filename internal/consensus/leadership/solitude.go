@@ -6,16 +6,18 @@ import "time"
 // But while it races, no message fits a contact from before the rollback. So a time without such
 // a message does what a pause does: it ends this member's support, and counts as a nap. It stays
 // in the kept time, which a member that is cut off keeps for the others.
-//
-// Known bug: a message from just after the snapshot does fit if it is late enough, and a late poll
-// needs less of a gain than a solitude (journal/bugs/racing-clock-beside-late-messages.md).
+
+// vouchesFor is how long after its echo a message can vouch for the clock. One from just after the
+// snapshot does fit, if it is late enough. So support outlasts a snapshot by this and upWithin.
+// With the 1.5 s that a frontend allows (showsRollback), that must not exceed youngestSnapshot.
+const vouchesFor = 200 * time.Millisecond
 
 // vouchBy takes a message that fits a contact. One that has begun since the clock was last vouched
 // for may have begun after a rollback, so it counts only once the solitude has had its effect, or
 // the doubt has ended.
-func (n *Node) vouchBy(c *contact) {
+func (n *Node) vouchBy(c *contact, echo time.Duration) {
 	if n.vouchedAt == 0 || c.since <= max(n.vouchedAt, n.unsureUntil, n.knows.asOf) {
-		n.vouchedAt = n.Now
+		n.vouchedAt = max(n.vouchedAt, min(n.Now, echo+vouchesFor))
 	}
 }
 

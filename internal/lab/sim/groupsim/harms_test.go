@@ -25,6 +25,7 @@ var harms = map[string][]string{
 		"promise-below-the-time", "time-passes-the-limit",
 		"terms-confirmed-by-epochs", "support-outlasts-solitude", "uncounted-leader-grants",
 		"old-answers-support-a-leader", "late-heartbeat-renews-support",
+		"late-message-vouches", "old-echo-renews-a-contact", "prompt-check-has-slack",
 		"time-before-the-log", "voters-past-overlooked",
 		"absent-voter-counts", "absent-voter-elects", "return-not-noted",
 		"support-from-the-start", "late-poll-overlooked", "forked-voter-commits",

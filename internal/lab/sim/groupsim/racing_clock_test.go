@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
@@ -103,8 +104,23 @@ func raceBesideAQueueOfMessages(t *testing.T, isDelivered bool) {
 	})
 }
 
+// confirmer says whether a reply confirms a grant, in a check of this age.
+type confirmer func(grant, reply *leadership.PollReply, age time.Duration) bool
+
+func frontendConfirms(grant, reply *leadership.PollReply, age time.Duration) bool {
+	var tally leadership.QuorumTally
+	tally.Add(grant, 0)
+	_, confirmed := tally.Add(reply, age)
+	return confirmed
+}
+
+// gatewayConfirms is the only part of a proof's check that can refuse these replies.
+func gatewayConfirms(grant, reply *leadership.PollReply, age time.Duration) bool {
+	return reply.From != 0 && !timestamp.AreFarApart(reply.ClockMillis, grant.ClockMillis, age)
+}
+
 // The deposed a grants at once, but the poll reaches b only after its clock has gained a little.
-func raceBesideALatePoll(t *testing.T, age time.Duration) {
+func raceBesideALatePoll(t *testing.T, age time.Duration, confirms confirmer) {
 	eachSnapshot(t, func(s scene, earlier *Member) {
 		a, b, _ := s.three()
 		s.Run(justOldEnough - age - 200*time.Millisecond)
@@ -120,9 +136,7 @@ func raceBesideALatePoll(t *testing.T, age time.Duration) {
 		s.putBackAtOnce(b, earlier)
 		b.race(10 * raceTakes)
 		reply := b.serving.ReplyToPoll(b.monotonic(), leadership.TermCheck)
-		var tally leadership.QuorumTally
-		tally.Add(&grant, 0)
-		if _, confirmed := tally.Add(&reply, age); confirmed {
+		if confirms(&grant, &reply, age) {
 			t.Fatal("P2: the deposed leader is confirmed")
 		}
 	})
@@ -131,20 +145,23 @@ func raceBesideALatePoll(t *testing.T, age time.Duration) {
 func TestARacingClockHidesNoRollbackIfNothingIsLate(t *testing.T) {
 	raceBesideLateHeartbeats(t, 0)
 	raceBesideAQueueOfMessages(t, false)
-	raceBesideALatePoll(t, 100*time.Millisecond)
+	raceBesideALatePoll(t, 100*time.Millisecond, frontendConfirms)
+	raceBesideALatePoll(t, 100*time.Millisecond, gatewayConfirms)
 }
 
 func TestARacingClockHidesNoRollbackBesideLateHeartbeats(t *testing.T) {
-	knownbug.Expect(t, "racing-clock-beside-late-messages", "P2: ")
 	raceBesideLateHeartbeats(t, 2)
 }
 
 func TestARacingClockHidesNoRollbackBesideAQueueOfMessages(t *testing.T) {
-	knownbug.Expect(t, "racing-clock-beside-late-messages", "P2: ")
 	raceBesideAQueueOfMessages(t, true)
 }
 
 func TestARacingClockHidesNoRollbackBesideALatePoll(t *testing.T) {
-	knownbug.Expect(t, "racing-clock-beside-late-messages", "P2: ")
-	raceBesideALatePoll(t, 400*time.Millisecond)
+	raceBesideALatePoll(t, 400*time.Millisecond, frontendConfirms)
+}
+
+func TestARacingClockHidesNoRollbackBesideALyingRelay(t *testing.T) {
+	knownbug.Expect(t, "racing-clock-beside-lying-relay", "P2: ")
+	raceBesideALatePoll(t, 400*time.Millisecond, gatewayConfirms)
 }
