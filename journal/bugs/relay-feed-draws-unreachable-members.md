@@ -8,10 +8,13 @@
 
 **Cause.** The relay drew a follower at random, waited 5 s for it and 5 s for the leader, and drew again. Each such round had one chance in four.
 
-**Fix.** It draws only among the followers with which its frontend has a session, and that have not said that they hear no leader. In the same scene the feeds were at most 11 s behind, in one run on crowded cores.
+**Fix.** If there are any, it draws only among the followers with which its frontend has a session, and that have not said that they hear no leader. In the same scene the feeds were at most 11 s behind, in one run on crowded cores.
 
 **Not taken.** Trying the followers in turn. Three that are cut off would still cost 36 s.
 
-**Cost.** A relay that is in touch with no follower takes the feed from the leader for a minute. That can also happen just after an election.
+**What failed.** At first, a relay with no such follower asked only the leader. An independent check, by a model, cut its only follower from the leader too, and the feed stayed off. That follower had it through the third member.
+Such a relay now draws among all followers, and can need 50 s for that, as before.
 
-**Test.** `TestARelayAsksOnlyTheFollowersThatItIsInTouchWith` in `internal/placement/feedserver`. It does not cover the frontend's judgement, which only the scene on real processes has shown.
+**Cost.** None is known.
+
+**Test.** `TestARelayPrefersTheFollowersThatItIsInTouchWith` in `internal/placement/feedserver`. It does not cover the frontend's judgement, which only the scene on real processes has shown.

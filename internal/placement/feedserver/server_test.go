@@ -129,12 +129,16 @@ func TestFetchesWaitAtTheGateAndChangesPassThem(t *testing.T) {
 	})
 }
 
-func TestARelayAsksOnlyTheFollowersThatItIsInTouchWith(t *testing.T) {
+func TestARelayPrefersTheFollowersThatItIsInTouchWith(t *testing.T) {
 	s := &Server{Config: Config{
 		Members:   func() []string { return []string{"a:1", "b:1", "c:1", "d:1", "e:1"} },
 		IsInTouch: func(addr string) bool { return addr == "a:1" || addr == "d:1" },
 	}}
-	if got := s.followersInTouch("a:1"); !slices.Equal(got, []string{"d:1"}) {
-		t.Fatalf("it would ask %v", got)
+	if got := s.followersToAsk("a:1"); !slices.Equal(got, []string{"d:1"}) {
+		t.Errorf("it would ask %v", got)
+	}
+	s.IsInTouch = func(string) bool { return false }
+	if got := s.followersToAsk("a:1"); !slices.Equal(got, s.Members()[1:]) {
+		t.Errorf("in touch with none, it would ask %v", got)
 	}
 }

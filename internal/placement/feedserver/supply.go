@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/routefeed"
@@ -120,9 +119,9 @@ func (s *Server) pay(ctx context.Context, worked time.Duration) {
 // relays. If that gives no answer, as over a cut link, it goes through another member for a while.
 // That member may be following this one, and then it soon declines.
 func (s *supplier) followAny(ctx context.Context, leader string) error {
-	others := s.followersInTouch(leader)
+	others := s.followersToAsk(leader)
 	if len(others) == 0 {
-		return s.followBriefly(ctx, leader) // A follower may soon be in touch.
+		return s.follow(ctx, leader)
 	}
 	usual := leader
 	detour := others[rand.IntN(len(others))]
@@ -133,21 +132,28 @@ func (s *supplier) followAny(ctx context.Context, leader string) error {
 	if err := s.follow(ctx, usual); s.answers > answersBefore {
 		return err
 	}
-	return s.followBriefly(ctx, detour)
-}
-
-func (s *supplier) followBriefly(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, detourTime)
 	defer cancel()
-	return s.follow(ctx, addr)
+	return s.follow(ctx, detour)
 }
 
-// followersInTouch are the followers worth asking, since a call over a cut link takes seconds to
-// fail.
-func (s *Server) followersInTouch(leader string) []string {
-	return slices.DeleteFunc(slices.Clone(s.Members()), func(addr string) bool {
-		return addr == leader || (s.Self != nil && addr == s.Self()) || !s.IsInTouch(addr)
-	})
+// followersToAsk are those that are in touch, since a call over a cut link takes seconds to fail.
+// If none is, they are all: one that hears no leader may have the feed through another.
+func (s *Server) followersToAsk(leader string) []string {
+	var all, inTouch []string
+	for _, addr := range s.Members() {
+		if addr == leader || (s.Self != nil && addr == s.Self()) {
+			continue
+		}
+		all = append(all, addr)
+		if s.IsInTouch(addr) {
+			inTouch = append(inTouch, addr)
+		}
+	}
+	if len(inTouch) == 0 {
+		return all
+	}
+	return inTouch
 }
 
 // follow publishes each of a member's editions once it has all of it, until that fails.
