@@ -312,3 +312,9 @@ These come from independent checks by models, on a crowded machine. None has a t
 | [An answer from before a pause](bugs/late-answer-hides-rollback.md) renews no support, but `hearLeadersClock` still takes its time, and forgets the skipped time. A member that was put back may so tell too early a time for a floor. No wrong answer was derived. | Read, at 1d426ec0. |
 | An answer to a forgotten message belongs to no contact, but `Step` still sets `confirmed` by it, which `followedAt` and `heardByMajorityAt` count. No wrong answer was derived. | Read, at 1d426ec0. |
 | A follower that pauses for over 0.2 s during every round trip never renews its support. Two of three that are throttled so could stop timestamps, although they answer. | Read, at 1d426ec0. |
+
+## A relay whose only member is cut from the leader
+
+An independent check, by a model, showed this on real processes. A gateway without TLS reached only a relay, the relay only one follower, and that follower only the third member. In 65 s the gateway got 129 timestamps and no route.
+With TLS its lookups take a tunnel, and are answered. By reading, `Forwarder.toLeader` lets only the first process search for a path, so the follower tries only the leader.
+A member could search for a relay's calls too, but the tries would multiply. That was not tried, and it has no marked test.

@@ -201,8 +201,8 @@ type rollCall struct {
 	runsOutIn time.Duration
 	// age is a time that has passed since the newest roll was published, by no wall clock.
 	age time.Duration
-	// ages says, by address, for how long each keeper of the newest roll has had it at least.
-	ages map[string]time.Duration
+	// keptMillis is, by address, the time in each keeper's roll, plus how long it has had that.
+	keptMillis map[string]int64
 }
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
@@ -248,7 +248,8 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	}
 	isAnyKept := len(rolls) > 0 || s.keepRollsUpTo(c.newest)
 	var answered, sound []uint64
-	c.ages = map[string]time.Duration{}
+	var ages []time.Duration
+	c.keptMillis = map[string]int64{}
 	c.unbelieved = map[uint64]string{}
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
@@ -285,9 +286,10 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept.Age = 0
 		}
 		c.runsOutIn = max(c.runsOutIn, r.RunsOutIn(kept.Age))
+		c.keptMillis[addr] = r.ClockMillis + max(kept.Age, 0).Milliseconds()
 		if r.Version == c.newest.Version {
-			c.ages[addr] = max(kept.Age, 0)
-			c.age = slices.Min(slices.Collect(maps.Values(c.ages)))
+			ages = append(ages, max(kept.Age, 0))
+			c.age = slices.Min(ages)
 		}
 	}
 	// A few old disks are allowed for, but not so many that are known to be old as hide a roll.

@@ -54,16 +54,16 @@ func (s Survey) CheckClocks(p Plan) error {
 }
 
 // keptMillis is the time that most machines have reached, if a keeper goes by the later of its two
-// clocks: its wall clock, and how long it has held the newest roll. A keeper that missed later
-// rolls because it was cut off has thus kept the old group's time, unless it has restarted. It
-// takes most machines, since a monotonic clock can leap, and a keeper can lie.
+// clocks: its wall clock, and how long it has held its roll. A keeper that missed later rolls
+// because it was cut off has thus kept the old group's time, unless it has restarted. It takes most
+// machines, since a monotonic clock can leap, and a keeper can lie.
 //
 // otherWalls are the clocks of the members, or of the machine that restores.
 func (s Survey) keptMillis(c rollCall, otherWalls []int64) int64 {
 	s.Nodes = maps.Clone(s.Nodes)
-	for addr, age := range c.ages {
+	for addr, millis := range c.keptMillis {
 		keeper := *s.Nodes[addr]
-		keeper.WallMillis = max(keeper.WallMillis, c.newest.ClockMillis+age.Milliseconds())
+		keeper.WallMillis = max(keeper.WallMillis, millis)
 		s.Nodes[addr] = &keeper
 	}
 	return reachedMillis(slices.Concat(otherWalls, s.nodeClocks()))

@@ -11,8 +11,10 @@ named as switched off, and every wall clock is a minute slow. The restored group
 behind something that is stored. [The promises](../../docs/promises.md#what-single-promises-assume) assume as much, and the plan says so before it asks to go on.
 
 **What is fixed.** The plan left some evidence unused. A keeper says for how long it has held its roll, by its monotonic clock, so one that was cut off has kept the old
-group's time. If keepers must be named, each holder of the newest roll now goes by the later of its two clocks, and the floor is above the time that most machines have reached
+group's time. If keepers must be named, each keeper now goes by the later of its two clocks, and the floor is above the time that most machines have reached
 (`keptMillis` in `internal/recovery/slowclocks.go`). That adds no refusal and no format. Under slow clocks, the command can wait up to 13 s longer.
+
+At first only the holders of the newest roll counted. An independent check, by a model, cut two keepers off 8 s apart, and timestamps went back by 24 s on real processes.
 
 **Why the rest is not.** A keeper that has restarted knows no such time. Either the group was lost at the cut, and the clocks are right, or it served on, and the clocks are
 slow by as much. The machines in reach hold the same bytes and show the same clocks in both, and the first must be allowed.
@@ -27,4 +29,4 @@ slow by as much. The machines in reach hold the same bytes and show the same clo
 **Until then.** Set the clocks before you name a keeper.
 
 **Tests.** `TestBesideNamedKeepersSlowClocksKeepTheOrderAfterRestarts` in `groupsim` is marked as expected to fail, and `TestBesideNamedKeepersTheClocksHaveAMargin` is its control.
-The fix has `TestBesideNamedKeepersThoseThatRanOnHaveKeptTheTime`, `TestBesideNamedKeepersOneLeapingClockMovesNoTime`, and a mutant for each.
+The fix has `TestBesideNamedKeepersThoseThatRanOnHaveKeptTheTime`, `TestBesideNamedKeepersOneLeapingClockMovesNoTime`, and a mutant for each. `TestBesideNamedKeepersThoseWithAnOlderRollHaveKeptTheTimeToo` has keepers with different rolls.

@@ -74,6 +74,16 @@ func TestBesideNamedKeepersThoseThatRanOnHaveKeptTheTime(t *testing.T) {
 	})
 }
 
+func TestBesideNamedKeepersThoseWithAnOlderRollHaveKeptTheTimeToo(t *testing.T) {
+	playWithRoll(t, 3, 5, func(s scene) {
+		s.part(nil, s.keepers[:1])
+		s.Run(8 * time.Second)
+		backup := s.hideRolls()
+		s.setEveryWallClockBack(time.Minute)
+		s.restoreBesideOffKeepers(backup)
+	})
+}
+
 func TestBesideNamedKeepersOneLeapingClockMovesNoTime(t *testing.T) {
 	for _, answering := range []int{1, 2} {
 		playWithRoll(t, 3, 5, func(s scene) {
