@@ -4,6 +4,20 @@ Neither timestamps, failovers nor transfers show a cost beyond the noise. An ear
 
 The two commits ran alternately, three or four times each, on a virtual machine with 32 cores whose host was busy at times. Each cell has all the runs, in ms. Every answer was checked, and none was wrong.
 
+## At f4cf27cc
+
+The loads were as in the sections below, with timestamps for 4 s. In the third run of f4cf27cc, the machine waited three times as long for its host's cores as in any other.
+
+| wait | 92fad4cc | f4cf27cc |
+|---|---|---|
+| Our client, p99 | 2.3, 2.2, 2.3 | 2.2, 2.2, 2.4 |
+| The polled client, p99 | 2.8, 3.6, 2.0 | 2.7, 2.6, 6.9 |
+| PD's client, p99 | 9.6, 8.3, 5.6 | 7.3, 5.3, 8.3 |
+| A transfer, median | 20.1, 20.9, 18.6 | 19.6, 18.2, 21.0 |
+| A transfer, p99 | 59, 61, 54 | 55, 55, 62 |
+| The leader is killed, worst stall | 18.9, 22.0, 22.0 | 20.2, 20.8, 21.1 |
+| The leader is frozen, worst stall | 17.8, 17.0, 18.6 | 17.9, 17.8, 18.7 |
+
 ## At c520bdb3
 
 The loads were as in the sections below, with timestamps for 4 s.
