@@ -63,7 +63,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a named keeper hides no time", inRecovery, "TestANamedKeeperMayHide", "below a write",
 			surveyGo, " && c.missesNoRoll() }", " }"},
 		{"a keeper keeps no time", inSim, "TestBesideNamedKeepersThoseThatRan", "P1",
-			slowClocksGo, "ClockMillis+age.Milliseconds()", "ClockMillis+0*age.Milliseconds()"},
+			slowClocksGo, "max(keeper.WallMillis, millis)", "max(keeper.WallMillis, 0*millis)"},
 		{"one keeper's time will do", inSim, "TestBesideNamedKeepersOneLeaping", "ahead",
 			slowClocksGo, "return reachedMillis(", "return agreedMillis("},
 		{"the new keepers settle a change", inRoll, "TestBothLists", "one list settles",
