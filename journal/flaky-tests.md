@@ -170,6 +170,7 @@ on 18 cores that were given two to four times their load. The first such run rep
 | `TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` | A new leader refused to split a range that had yet to report. | `labtest.Run` asks again after that one refusal, for 5 s. |
 | `TestLookingAndMovingByHand` | A new leader has no history of moves. | One member. |
 | `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` | By reading, the timestamps changed hands, and a member supported a server whose clock it had yet to hear. | It plays up to three rounds, and one must have no confirmation. |
+| `TestRouterOutlivesAllTheMembersThatItWasStartedWith`, in a plain run of CI | All three members were replaced within 1.2 s. By reading, the router's poll had met an election, and was held for a second. | It waits until the idle router has heard of each new member. |
 | `TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback` | The old benchmark's `client-go` failed to open during a change of leader. | That benchmark is started once more. |
 | `TestEveryRangeHasARouteSoonAfterARestore` in `fullsize` | Starved, it made steady progress, but not within its 90 s. | It is among the quiet tests. |
 | `TestALoopWithADeadlineForEachTryGetsItsTurn` | [own-datagrams-are-heard](bugs/own-datagrams-are-heard.md) | The product is fixed. |

@@ -1413,5 +1413,5 @@ A model that wrote none of these changes read all since 6cece6d9, beside [their 
 | The suite compiles under `nice` | No test changed. | Yes. |
 | Mutants of `roll` and `groupsim` are moved, and others added | No. | Stricter. Each old one keeps its edit, test and harm. |
 
-Two later changes have had no second reader. `TestLookingAndMovingByHand` has one member, so its commands are no longer forwarded. `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` needs one clean round of three,
+Three later changes have had no second reader. `TestRouterOutlivesAllTheMembers…` gives the router two minutes to hear of each new member, where it had a fraction of a second. `TestLookingAndMovingByHand` has one member, so its commands are no longer forwarded. `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` needs one clean round of three,
 so it would miss a frontend that confirms only now and then. The case that the test of an empty disk left out now has [a marked test](bugs/new-leader-forgets-that-a-node-moved.md).

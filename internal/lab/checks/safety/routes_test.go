@@ -342,6 +342,14 @@ func TestRouterOutlivesAllTheMembersThatItWasStartedWith(t *testing.T) {
 			}
 			return err
 		})
+		// A member holds a poll for a second if it meets an election, and all three could be
+		// replaced in that time. Addrs only reads what the router has heard.
+		labtest.Await(t, func() error {
+			if heard := router.Addrs(); !slices.Contains(heard, next.Addr) {
+				return fmt.Errorf("in round %d, the router knows only %v", i, heard)
+			}
+			return nil
+		})
 		old.Kill() // The removal of a live member would wait 35 s for PD's clients to hear of it.
 		labtest.Await(t, func() error {
 			_, err := labtest.Run(t, "member", "remove", old.Name, "--yes", "--addr", next.Addr)
