@@ -15,6 +15,7 @@ const (
 	Release011 Release = "1f55ea1"
 	// Release020Dev is the first with format level 2.
 	Release020Dev Release = "92fad4cc"
+	Release020    Release = "34cd99f6"
 )
 
 // Binary is the path of the release's meridian-lab.
