@@ -26,6 +26,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [ceiling](ceiling.md) | Why a failover moves time ahead by at most 3 s, and why the group keeps its own clock. |
 | [quorum-check](quorum-check.md) | Why a majority confirms every batch of timestamps, and how that became nearly free. |
 | [fast-lane](fast-lane.md) | Why our client uses datagrams and one batch in flight, and how retries fed an overload. |
+| [new-frames](new-frames.md) | The frames for lingering, errands as datagrams and tickets, and why not QUIC. |
 | [af-xdp](af-xdp.md) | Serving gateways through AF_XDP, with no table of routes. |
 | [every-core](every-core.md) | Pacing polls, using the leader, and what sharing a core costs a loop. |
 | [target-load](target-load.md) | What limits 10,000 uneven gateways: a quicker pacer, prefetching, and a polled client. |
