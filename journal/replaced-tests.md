@@ -1415,3 +1415,8 @@ A model that wrote none of these changes read all since 6cece6d9, beside [their 
 
 Three later changes have had no second reader. `TestRouterOutlivesAllTheMembers…` gives the router two minutes to hear of each new member, where it had a fraction of a second. `TestLookingAndMovingByHand` has one member, so its commands are no longer forwarded. `TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` needs one clean round of three,
 so it would miss a frontend that confirms only now and then. The case that the test of an empty disk left out now has [a marked test](bugs/new-leader-forgets-that-a-node-moved.md).
+
+## One tolerance for gateways and frontends
+
+`TestALateProofIsDroppedWithoutBlamingTheRelay` demanded that a gateway accept a proof of 0.4 s beside a voter that lags by 1.4 s, and one of 1.9 s beside equal clocks. That was [the bug](bugs/racing-clock-beside-lying-relay.md).
+It now demands that the first be dropped without blame, and that the limit be 1.5 s exactly. Its three mutants, "a gateway counts an old voter" and `prompt-check-has-slack` quote the new lines, and remove the same safeguards.

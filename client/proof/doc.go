@@ -107,11 +107,12 @@
 //   - The grant's basis is 2.
 //   - More than half of the grant's voters have made a statement whose term is not above the
 //     grant's. Beside the grant itself, a statement counts only if both have basis 3. Its group's
-//     clock, unless 0, may be behind the grant's by at most 1,500 ms. In the grant's term, its
-//     leader's clock may be ahead of the grant's by at most twice the time since the claim was
-//     made, and 500 ms.
+//     clock, unless either is 0, may differ from the grant's by at most 1,500 ms less the claim's
+//     age, which is the time since the claim was made. In the grant's term, its leader's clock may
+//     be ahead of the grant's by at most twice that age, and 500 ms.
 //
 // If a statement that was passed over is needed, the gateway drops the Answer and gets more keys.
+// If only the age that is taken from the 1,500 ms spoils the proof, it just drops the Answer.
 // After any other refusal it closes the session, and asks elsewhere. Package client keeps away from
 // that address for 250 ms, and for four times as long after each further refusal, up to 5 minutes.
 //

@@ -46,7 +46,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 - [catching-up-clock-hides-rollback](catching-up-clock-hides-rollback.md): a clock that catches up in small steps hides that its member was put back.
 - [racing-clock-beside-late-messages](racing-clock-beside-late-messages.md): late messages, or a late poll, let a racing clock hide a rollback.
-- [racing-clock-beside-lying-relay](racing-clock-beside-lying-relay.md): a gateway accepts a proof that a racing clock and a late poll have made.
+- [racing-clock-beside-lying-relay](racing-clock-beside-lying-relay.md): a gateway accepted a proof that a racing clock and a late poll had made.
 - [boot-dir-on-disk](boot-dir-on-disk.md): a rollback marker that was put back with its disk verified that disk.
 - [boot-dir-put-back](boot-dir-put-back.md): a boot directory on the data's volume verified an old disk.
 - [emptied-boot-dir-costs-recovery](emptied-boot-dir-costs-recovery.md): after its marker was deleted, a member took a plain restart for a reboot.

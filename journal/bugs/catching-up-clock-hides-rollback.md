@@ -33,7 +33,7 @@ Neither mends the third hole, and the shorter support would no longer outlast an
 A first version left out the time that is excused as short pauses, and so saw no solitude at all. The next let any message end the solitude, and looked for a peer whose clock was far ahead.
 The independent check got round that with a message that echoed a forgotten moment, and with one from a peer that had just restarted. Timestamps went back in 4 runs of 4, and in 3 of 8.
 
-**What is left.** Late messages, or a late poll, [still hid such a rollback](racing-clock-beside-late-messages.md). Now only [a relay that lies](racing-clock-beside-lying-relay.md) can.
+**What is left.** Late messages, or a late poll, [still hid such a rollback](racing-clock-beside-late-messages.md). So could [a relay that lies](racing-clock-beside-lying-relay.md). Both are fixed.
 
 **Cost.** A member that hears no peer stops confirming timestamps after 0.3 s, and not 1 s. A cut of 1.4 s raises a doubt, where it took 1.5 s. A leader whose majority is in doubt gives no timestamps until that ends.
 No format or message changes. `spec/putback.pml` has no clocks, and assumes what this fix restores, so only its account of that changed.

@@ -1,6 +1,6 @@
 # racing-clock-beside-late-messages: late messages, or a late poll, let a racing clock hide a rollback
 
-**Status:** fixed. [A relay that lies](racing-clock-beside-lying-relay.md) can still use a late poll.
+**Status:** fixed. [A relay that lies](racing-clock-beside-lying-relay.md) could use a late poll for longer.
 
 **Found by** a second reading of [the fix for racing clocks](catching-up-clock-hides-rollback.md), by a model. Another model staged it, and found two more ways. It was shown only in the simulator.
 
