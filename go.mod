@@ -15,6 +15,7 @@ require (
 	github.com/dustin/go-humanize v1.1.0
 	github.com/guptarohit/asciigraph v0.10.0
 	github.com/ledgerline/meridian/client v0.3.0-dev
+	github.com/ledgerline/meridian/nodekit v0.3.0-dev
 	github.com/ledgerline/meridian/stockclient v0.3.0-dev
 	github.com/pingcap/kvproto v0.0.0-20260608025309-50b863799195
 	github.com/pingcap/log v1.1.1-0.20221110025148-ca232912c9f3

@@ -3,6 +3,7 @@ FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum go.work go.work.sum ./
 COPY client/go.mod client/go.sum client/
+COPY nodekit/go.mod nodekit/go.sum nodekit/
 COPY stockclient/go.mod stockclient/go.sum stockclient/
 RUN go mod download
 COPY . .

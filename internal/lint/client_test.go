@@ -79,7 +79,7 @@ func TestTheProgramsRequireTheModulesOfTheirOwnRelease(t *testing.T) {
 	if line := regexp.MustCompile(`(?m)^(replace|exclude).*`).Find(goMod); line != nil {
 		t.Errorf("go install refuses this line of go.mod: %s", line)
 	}
-	for _, dir := range []string{"client", "stockclient"} {
+	for _, dir := range []string{"client", "nodekit", "stockclient"} {
 		want := module + dir + " v" + version.Release
 		if !strings.Contains(string(goMod), want+"\n") {
 			t.Errorf("go.mod and go.work must name %s", want)
@@ -87,9 +87,9 @@ func TestTheProgramsRequireTheModulesOfTheirOwnRelease(t *testing.T) {
 	}
 }
 
-// A gateway can then take either of them at any commit, whether or not that has a tag.
+// A user can then take any of them at any commit, whether or not that has a tag.
 func TestPublicModulesRequireNoOtherOfOurs(t *testing.T) {
-	for _, dir := range []string{"client", "stockclient"} {
+	for _, dir := range []string{"client", "nodekit", "stockclient"} {
 		goMod, err := os.ReadFile("../../" + dir + "/go.mod")
 		if err != nil {
 			t.Fatal(err)

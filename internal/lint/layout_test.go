@@ -30,7 +30,7 @@ var (
 		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",
 		"internal/roll", "internal/gc", "internal/outage",
 		"internal/seats", "internal/placement/pins", "internal/store/suspicion",
-		"internal/consensus/lease",
+		"internal/consensus/lease", "nodekit/model",
 	}
 
 	// layers go from the inside out. A package may import its own layer and those before it.
@@ -40,7 +40,7 @@ var (
 			"internal/version", "internal/machine", "internal/trust", "internal/port",
 			"internal/protolimit", "internal/nonce", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp",
-			"internal/tso/xdp"},
+			"internal/tso/xdp", "nodekit"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
 			"internal/api/nodelist",
 			"internal/pdext", "internal/store", "internal/revocation"},
@@ -204,7 +204,7 @@ func coresArePure(sources []source) (breaches []string) {
 		}
 		for _, imported := range s.imports {
 			if under(imported, outside...) ||
-				(under(imported, "internal", "client") && !under(imported, cores...)) {
+				(under(imported, "internal", "client", "nodekit") && !under(imported, cores...)) {
 				breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 			}
 		}

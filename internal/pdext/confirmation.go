@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 const confirmationField protowire.Number = 7105
@@ -48,7 +51,7 @@ func DecodeConfirmation(data []byte) (c Confirmation, err error) {
 	c.Cluster = binary.BigEndian.Uint64(data)
 	c.Generation = binary.BigEndian.Uint64(data[8:])
 	c.Node = rangemap.NodeID(binary.BigEndian.Uint64(data[16:]))
-	err = rangemap.Decode(data[headerBytes:], func(r rangemap.Range) {
+	err = model.Decode(data[headerBytes:], func(r rangemap.Range) {
 		if len(c.Ranges) < MaxConfirmed {
 			c.Ranges = append(c.Ranges, r.Clone())
 		}
@@ -58,7 +61,7 @@ func DecodeConfirmation(data []byte) (c Confirmation, err error) {
 
 // PackConfirmation puts a peer's signed Confirmation in a pack that has no reports.
 func PackConfirmation(h *pdpb.RequestHeader, signed []byte) *pdpb.RegionHeartbeatRequest {
-	message := Pack(h, nil)
+	message := protocol.Pack(h, nil)
 	tagged := protowire.AppendTag(message.XXX_unrecognized, confirmationField, protowire.BytesType)
 	message.XXX_unrecognized = protowire.AppendBytes(tagged, signed)
 	return message
@@ -66,5 +69,5 @@ func PackConfirmation(h *pdpb.RequestHeader, signed []byte) *pdpb.RegionHeartbea
 
 // SignedConfirmationOf returns what PackConfirmation has put in a message.
 func SignedConfirmationOf(message *pdpb.RegionHeartbeatRequest) (signed []byte, found bool) {
-	return find(message.XXX_unrecognized, confirmationField)
+	return tuple.Find(message.XXX_unrecognized, confirmationField)
 }

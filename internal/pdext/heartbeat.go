@@ -10,22 +10,13 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/guidance"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // Heartbeat is all that a storage node says in StoreHeartbeat. TiKV gives only Stats.
 type Heartbeat struct {
-	// Stats has the figures that PD's protocol defines, and names the node.
-	Stats *pdpb.StoreStats
-	Node
-	// Inherited are the copies that the node sends or receives on the orders of an earlier
-	// coordinator than the one whose fence it knows. Advancing are those that it sends and that
-	// make progress. Each is nil if the node does not tell, and empty if it has none.
-	Inherited []rangemap.Copy
-	Advancing []rangemap.CopyProgress
-	// Serving takes a few kB and seldom changes, so it is nil if the coordinator has it already.
-	// ServingDigest is its Digest in either case, or 0 if the node keeps no such lists.
-	Serving       *Serving
-	ServingDigest uint64
+	protocol.Figures
 	// Stamp is the node's latest.
 	Stamp incarnation.Stamp
 	// MaxFormatLevel is the newest level that the node reads.
@@ -44,44 +35,32 @@ type Heartbeat struct {
 
 // Encode makes the request, and leaves h.Stats as it is.
 func (h Heartbeat) Encode(header *pdpb.RequestHeader) *pdpb.StoreHeartbeatRequest {
-	r := &pdpb.StoreHeartbeatRequest{Header: header, Stats: new(*h.Stats)}
-	setNode(r.Stats, h.Node)
-	if h.Inherited != nil {
-		addInheritedCopies(r.Stats, h.Inherited)
-	}
-	if h.Advancing != nil {
-		addAdvancingCopies(r.Stats, h.Advancing)
-	}
-	if h.ServingDigest != 0 {
-		addServing(r.Stats, h.Serving, h.ServingDigest)
-	}
-	r.XXX_unrecognized = appendFormatLevel(appendStamp(nil, h.Stamp), h.MaxFormatLevel)
-	r.XXX_unrecognized = append(r.XXX_unrecognized, field(diskLevelField, h.DiskFormatLevel)...)
+	r := &pdpb.StoreHeartbeatRequest{Header: header, Stats: h.EncodeStats()}
+	r.XXX_unrecognized = protocol.AppendFormatLevel(appendStamp(nil, h.Stamp), h.MaxFormatLevel)
+	r.XXX_unrecognized = append(r.XXX_unrecognized,
+		tuple.Field(diskLevelField, h.DiskFormatLevel)...)
 	addConsent(r, h.Consent)
 	addUnreachable(r, h.Unreachable)
 	r.XXX_unrecognized = appendLetters(r.XXX_unrecognized, h.Letters)
 	r.XXX_unrecognized = appendLeftovers(r.XXX_unrecognized, h.Leftovers)
-	r.XXX_unrecognized = append(r.XXX_unrecognized, field(leadersDigestField, h.LeadersDigest)...)
+	r.XXX_unrecognized = append(r.XXX_unrecognized,
+		tuple.Field(leadersDigestField, h.LeadersDigest)...)
 	return r
 }
 
 // DecodeHeartbeat bounds every list. A part that is missing or malformed reads as zero.
 func DecodeHeartbeat(r *pdpb.StoreHeartbeatRequest) Heartbeat {
 	h := Heartbeat{
-		Stats:          r.Stats,
-		Node:           nodeOf(r.Stats),
-		Inherited:      inheritedCopiesOf(r.Stats),
-		Advancing:      advancingCopiesOf(r.Stats),
+		Figures:        protocol.FiguresOf(r.Stats),
 		Stamp:          findStamp(r.XXX_unrecognized),
-		MaxFormatLevel: formatLevelIn(r.XXX_unrecognized),
+		MaxFormatLevel: protocol.FormatLevelIn(r.XXX_unrecognized),
 		Consent:        consentOf(r),
 		Unreachable:    unreachableOf(r),
 		Letters:        lettersIn(r.XXX_unrecognized),
 		Leftovers:      leftoversIn(r.XXX_unrecognized),
 	}
-	read(r.XXX_unrecognized, diskLevelField, &h.DiskFormatLevel)
-	h.Serving, h.ServingDigest = servingOf(r.Stats)
-	read(r.XXX_unrecognized, leadersDigestField, &h.LeadersDigest)
+	tuple.Read(r.XXX_unrecognized, diskLevelField, &h.DiskFormatLevel)
+	tuple.Read(r.XXX_unrecognized, leadersDigestField, &h.LeadersDigest)
 	return h
 }
 
@@ -141,23 +120,24 @@ type HeartbeatReply struct {
 
 // Encode returns the answer's unknown fields.
 func (r HeartbeatReply) Encode() []byte {
-	unknown := appendFormatLevel(AppendHolding(nil, r.Holding), r.FormatLevel)
+	unknown := protocol.AppendFormatLevel(AppendHolding(nil, r.Holding), r.FormatLevel)
 	unknown = AppendCommonWitnesses(unknown, r.CommonWitnesses)
 	if r.RefusesClientGo {
-		unknown = append(unknown, field(refusesClientGoField, 1)...)
+		unknown = append(unknown, tuple.Field(refusesClientGoField, 1)...)
 	}
 	if r.Leaders != nil {
 		unknown = protowire.AppendTag(unknown, leadersField, protowire.BytesType)
 		unknown = protowire.AppendBytes(unknown, r.Leaders)
 	}
 	if r.CatchUpBytesPerS != 0 {
-		unknown = append(unknown, field(catchUpRateField, r.CatchUpBytesPerS)...)
+		unknown = append(unknown, tuple.Field(catchUpRateField, r.CatchUpBytesPerS)...)
 	}
 	if r.CatchUpBytesOut != 0 || r.CatchUpBytesIn != 0 {
-		unknown = append(unknown, field(catchUpBytesField, r.CatchUpBytesOut, r.CatchUpBytesIn)...)
+		unknown = append(unknown,
+			tuple.Field(catchUpBytesField, r.CatchUpBytesOut, r.CatchUpBytesIn)...)
 	}
 	if r.VotersBehind != 0 {
-		unknown = append(unknown, field(votersBehindField, r.VotersBehind)...)
+		unknown = append(unknown, tuple.Field(votersBehindField, r.VotersBehind)...)
 	}
 	return appendSeating(appendLetters(unknown, r.Letters), r.Seating)
 }
@@ -167,6 +147,7 @@ const (
 	leadersDigestField   protowire.Number = 7980
 	leadersField         protowire.Number = 7981
 	catchUpRateField     protowire.Number = 7982
+	diskLevelField       protowire.Number = 7983
 	catchUpBytesField    protowire.Number = 7984
 	votersBehindField    protowire.Number = 7989
 )
@@ -177,15 +158,15 @@ func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
 	if answer != nil {
 		unknown = answer.XXX_unrecognized
 	}
-	leaders, _ := find(unknown, leadersField)
+	leaders, _ := tuple.Find(unknown, leadersField)
 	var refusesClientGo, catchUpBytesPerS, votersBehind, bytesOut, bytesIn uint64
-	read(unknown, catchUpBytesField, &bytesOut, &bytesIn)
-	read(unknown, votersBehindField, &votersBehind)
-	read(unknown, catchUpRateField, &catchUpBytesPerS)
-	read(unknown, refusesClientGoField, &refusesClientGo)
+	tuple.Read(unknown, catchUpBytesField, &bytesOut, &bytesIn)
+	tuple.Read(unknown, votersBehindField, &votersBehind)
+	tuple.Read(unknown, catchUpRateField, &catchUpBytesPerS)
+	tuple.Read(unknown, refusesClientGoField, &refusesClientGo)
 	return HeartbeatReply{
 		Holding:          HoldingIn(unknown),
-		FormatLevel:      formatLevelIn(unknown),
+		FormatLevel:      protocol.FormatLevelIn(unknown),
 		CommonWitnesses:  CommonWitnessesIn(unknown),
 		RefusesClientGo:  refusesClientGo != 0,
 		Letters:          lettersIn(unknown),

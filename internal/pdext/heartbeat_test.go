@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // These have a value in every field, which mustSurvive checks.
@@ -18,12 +19,14 @@ var (
 	someLetters = []seats.Letter{{Peer: 2, Body: []byte("probe")}}
 
 	wholeHeartbeat = Heartbeat{
-		Stats:          &pdpb.StoreStats{StoreId: 1},
-		Node:           Node{HighestID: 5, DetectsDownReplicas: true},
-		Inherited:      []rangemap.Copy{{Range: 6, From: 1, To: 2}},
-		Advancing:      []rangemap.CopyProgress{},
-		Serving:        &Serving{Served: []uint64{6, 9}},
-		ServingDigest:  7,
+		Figures: protocol.Figures{
+			Stats:         &pdpb.StoreStats{StoreId: 1},
+			Node:          protocol.Node{HighestID: 5, DetectsDownReplicas: true},
+			Inherited:     []rangemap.Copy{{Range: 6, From: 1, To: 2}},
+			Advancing:     []rangemap.CopyProgress{},
+			Serving:       &protocol.Serving{Served: []uint64{6, 9}},
+			ServingDigest: 7,
+		},
 		Stamp:          someStamp,
 		MaxFormatLevel: 2,
 		Consent:        seats.Consent{Version: 8, ByBoth: true},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // Each start of a storage node's process is an incarnation, which the coordinator grants through
@@ -42,14 +43,14 @@ func (c Claim) AsksForGrant() bool { return c.Incarnation.Run != 0 && c.Incarnat
 // setClaim adds a claim to a registration.
 func setClaim(r *pdpb.PutStoreRequest, c Claim) {
 	i := c.Incarnation
-	numbers := field(claimField, i.Generation, i.Number, i.Run, c.Above, c.End)
+	numbers := tuple.Field(claimField, i.Generation, i.Number, i.Run, c.Above, c.End)
 	r.XXX_unrecognized = appendStamp(numbers, c.Stamp)
 }
 
 // claimOf returns a registration's claim.
 func claimOf(r *pdpb.PutStoreRequest) (c Claim) {
 	i := &c.Incarnation
-	read(r.XXX_unrecognized, claimField, &i.Generation, &i.Number, &i.Run, &c.Above, &c.End)
+	tuple.Read(r.XXX_unrecognized, claimField, &i.Generation, &i.Number, &i.Run, &c.Above, &c.End)
 	c.Stamp = findStamp(r.XXX_unrecognized)
 	return c
 }
@@ -70,7 +71,7 @@ func AppendHolding(unknown []byte, h Holding) []byte {
 	if h.ShutOut {
 		shutOut = 1
 	}
-	unknown = append(unknown, field(holdingField, i.Generation, i.Number, i.Run, shutOut)...)
+	unknown = append(unknown, tuple.Field(holdingField, i.Generation, i.Number, i.Run, shutOut)...)
 	return appendStamp(unknown, h.Stamp)
 }
 
@@ -78,7 +79,7 @@ func AppendHolding(unknown []byte, h Holding) []byte {
 func HoldingIn(unknown []byte) (h Holding) {
 	i := &h.Incarnation
 	var shutOut uint64
-	read(unknown, holdingField, &i.Generation, &i.Number, &i.Run, &shutOut)
+	tuple.Read(unknown, holdingField, &i.Generation, &i.Number, &i.Run, &shutOut)
 	h.ShutOut = shutOut != 0
 	h.Stamp = findStamp(unknown)
 	return h
@@ -90,7 +91,7 @@ func appendStamp(unknown []byte, s incarnation.Stamp) []byte {
 }
 
 func findStamp(unknown []byte) incarnation.Stamp {
-	body, _ := find(unknown, stampField)
+	body, _ := tuple.Find(unknown, stampField)
 	stamp, _, _ := incarnation.ReadStamp(body) // One that is missing or cut short reads as zero.
 	return stamp
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // These are the calls to a keeper of the roll (package roll). Each is an HTTP PUT of JSON to a
@@ -87,22 +88,22 @@ type KeptRoll struct {
 // AskForBound marks a request for an ID as one for a number that later IDs are above. Since that
 // names nothing, it is answered even beyond the roll's horizon.
 func AskForBound(h *pdpb.RequestHeader) {
-	h.XXX_unrecognized = append(h.XXX_unrecognized, field(onlyBoundField)...)
+	h.XXX_unrecognized = append(h.XXX_unrecognized, tuple.Field(onlyBoundField)...)
 }
 
 // AsksForBound says whether AskForBound was applied.
 func AsksForBound(h *pdpb.RequestHeader) bool {
-	return h != nil && read(h.XXX_unrecognized, onlyBoundField)
+	return h != nil && tuple.Read(h.XXX_unrecognized, onlyBoundField)
 }
 
 // AppendKnownRebuild says, in the answer to GetStore, that the generation began from a roll, and
 // knows of no rebuild with a higher ballot than this.
 func AppendKnownRebuild(unknown []byte, ballot uint64) []byte {
-	return append(unknown, field(knownRebuildField, ballot)...)
+	return append(unknown, tuple.Field(knownRebuildField, ballot)...)
 }
 
 // KnownRebuildIn returns false unless AppendKnownRebuild was applied.
 func KnownRebuildIn(unknown []byte) (ballot uint64, ok bool) {
-	ok = read(unknown, knownRebuildField, &ballot)
+	ok = tuple.Read(unknown, knownRebuildField, &ballot)
 	return ballot, ok
 }

@@ -1,6 +1,10 @@
 package pdext
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
+)
 
 const leftoversField protowire.Number = 7014
 
@@ -21,13 +25,13 @@ func appendLeftovers(unknown []byte, l Leftovers) []byte {
 	if l.HasOldTombstones {
 		hasOld = 1
 	}
-	return append(unknown, field(leftoversField, hasOld, l.Range)...)
+	return append(unknown, tuple.Field(leftoversField, hasOld, l.Range)...)
 }
 
 // leftoversIn returns what appendLeftovers added.
 func leftoversIn(unknown []byte) (l Leftovers) {
 	var hasOld uint64
-	read(unknown, leftoversField, &hasOld, &l.Range)
+	tuple.Read(unknown, leftoversField, &hasOld, &l.Range)
 	l.HasOldTombstones = hasOld != 0
 	return l
 }

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/notary"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // Where the coordinator's log is one of a node's notaries, the node's probes travel in GetStore.
@@ -22,7 +23,7 @@ func SetNotaryProbe(r *pdpb.GetStoreRequest, p notary.Probe) {
 
 // NotaryProbeOf returns a request's probe, or false if it has none that is well formed.
 func NotaryProbeOf(r *pdpb.GetStoreRequest) (notary.Probe, bool) {
-	body, _ := find(r.XXX_unrecognized, notaryProbeField)
+	body, _ := tuple.Find(r.XXX_unrecognized, notaryProbeField)
 	probe, err := notary.ReadProbe(body)
 	return probe, err == nil
 }
@@ -35,7 +36,7 @@ func SetNotaryAnswer(r *pdpb.GetStoreResponse, a notary.Answer) {
 
 // NotaryAnswerOf returns the log's answer, or false if there is none that is well formed.
 func NotaryAnswerOf(r *pdpb.GetStoreResponse) (notary.Answer, bool) {
-	body, _ := find(r.XXX_unrecognized, notaryAnswerField)
+	body, _ := tuple.Find(r.XXX_unrecognized, notaryAnswerField)
 	answer, err := notary.ReadAnswer(body)
 	return answer, err == nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // A node's request to pin routes travels in GetStore. Package pins has the rules.
@@ -49,7 +50,7 @@ func SetRoutesToPin(r *pdpb.GetStoreRequest, routes []RouteVersion) {
 	for _, route := range routes {
 		list = append(list, uint64(route.ID), route.Epoch.Version, route.Epoch.ConfVer)
 	}
-	r.XXX_unrecognized = field(routesToPinField, list...)
+	r.XXX_unrecognized = tuple.Field(routesToPinField, list...)
 }
 
 // RoutesToPinOf returns false unless a request has a list of routes that is well formed.
@@ -72,7 +73,7 @@ func SetPins(r *pdpb.GetStoreResponse, p Pins) {
 	for _, isPinned := range p.IsPinned {
 		list = append(list, protowire.EncodeBool(isPinned))
 	}
-	r.XXX_unrecognized = field(pinsField, list...)
+	r.XXX_unrecognized = tuple.Field(pinsField, list...)
 }
 
 // PinsOf returns false unless there is an answer about so many routes.
@@ -92,7 +93,7 @@ func PinsOf(r *pdpb.GetStoreResponse, routes int) (p Pins, ok bool) {
 
 // packedUpTo returns nil if a field is absent, is damaged, or has more than limit numbers.
 func packedUpTo(fields []byte, field protowire.Number, limit int) (list []uint64) {
-	body, _ := find(fields, field)
+	body, _ := tuple.Find(fields, field)
 	for len(body) > 0 {
 		number, size := protowire.ConsumeVarint(body)
 		if size < 0 || len(list) == limit {

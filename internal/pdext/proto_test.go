@@ -23,6 +23,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // documentedFields returns "Message.number" for each field in the .proto file.
@@ -47,36 +48,36 @@ func documentedFields(t *testing.T) (fields []string) {
 func extendedMessages() []any {
 	request := new(pdpb.RequestHeader)
 	response := new(pdpb.ResponseHeader)
-	SetKnownFence(request, leadership.Fence{})
-	MarkUnchecked(request)
+	protocol.SetKnownFence(request, leadership.Fence{})
+	protocol.MarkUnchecked(request)
 	AskForBound(request)
-	SetFence(response, leadership.Fence{})
+	protocol.SetFence(response, leadership.Fence{})
 	joining := new(metapb.Store)
 	held := new(metapb.Store)
-	SetJoin(joining, Join{})
-	AddCorroborates(joining)
-	AddTakenIn(joining, 1)
-	AddRetired(joining)
-	SetHolder(held, "name")
-	SetAccountedIn(held, 1)
-	MarkShutOut(held)
+	protocol.SetJoin(joining, protocol.Join{})
+	protocol.AddCorroborates(joining)
+	protocol.AddTakenIn(joining, 1)
+	protocol.AddRetired(joining)
+	protocol.SetHolder(held, "name")
+	protocol.SetAccountedIn(held, 1)
+	protocol.MarkShutOut(held)
 	heartbeat := wholeHeartbeat.Encode(nil)
 	var command, questions, differing, demand, receipt, wanted pdpb.RegionHeartbeatResponse
-	SetCopyRate(&command, 1)
-	LimitCopy(&command, 1, 1)
-	SetCorroborationRequests(&questions, nil)
-	SetDiffering(&differing, rangemap.BucketSet{})
-	InviteItems(&differing)
+	protocol.SetCopyRate(&command, 1)
+	protocol.LimitCopy(&command, 1, 1)
+	protocol.SetCorroborationRequests(&questions, nil)
+	protocol.SetDiffering(&differing, rangemap.BucketSet{})
+	protocol.InviteItems(&differing)
 	var unconfirmed pdpb.RegionHeartbeatResponse
-	SetUnconfirmed(&unconfirmed, nil)
-	DemandChecks(&demand)
-	SetReceipt(&receipt, 1)
-	SetWanted(&wanted, nil)
+	protocol.SetUnconfirmed(&unconfirmed, nil)
+	protocol.DemandChecks(&demand)
+	protocol.SetReceipt(&receipt, 1)
+	protocol.SetWanted(&wanted, nil)
 	holding := AppendHolding(nil, Holding{})
 	lockReport := new(pdpb.GetGCSafePointRequest)
 	clearance := new(pdpb.GetGCSafePointResponse)
-	SetLockReport(lockReport, LockReport{})
-	SetClearance(clearance, Clearance{Resolves: true})
+	protocol.SetLockReport(lockReport, protocol.LockReport{})
+	protocol.SetClearance(clearance, protocol.Clearance{Resolves: true})
 	probe := new(pdpb.GetStoreRequest)
 	notarized := new(pdpb.GetStoreResponse)
 	SetNotaryProbe(probe, notary.Probe{})
@@ -86,11 +87,13 @@ func extendedMessages() []any {
 	SetRoutesToPin(toPin, nil)
 	SetPins(pinned, Pins{})
 	notarized.XXX_unrecognized = AppendKnownRebuild(notarized.XXX_unrecognized, 1)
-	changes := &pdpb.GetAllStoresResponse{XXX_unrecognized: AppendListVersion(nil, ListVersion{})}
-	MarkOnlyChanges(changes)
+	changes := &pdpb.GetAllStoresResponse{XXX_unrecognized: protocol.AppendListVersion(nil,
+		protocol.ListVersion{})}
+	protocol.MarkOnlyChanges(changes)
 	return []any{
 		changes,
-		&pdpb.GetAllStoresRequest{XXX_unrecognized: AppendListVersion(nil, ListVersion{})},
+		&pdpb.GetAllStoresRequest{XXX_unrecognized: protocol.AppendListVersion(nil,
+			protocol.ListVersion{})},
 		probe,
 		notarized,
 		lockReport,
@@ -109,12 +112,12 @@ func extendedMessages() []any {
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.GetStoreResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: wholeReply.Encode()},
-		AskForReceipt(PackAnswers(nil, 1, nil), 1),
+		protocol.AskForReceipt(protocol.PackAnswers(nil, 1, nil), 1),
 		&receipt,
 		&wanted,
 		PackConfirmation(nil, nil),
-		PackDigest(nil, 1, new(rangemap.Digest)),
-		PackItems(nil, 1, new(rangemap.Itemized)),
+		protocol.PackDigest(nil, 1, new(rangemap.Digest)),
+		protocol.PackItems(nil, 1, new(rangemap.Itemized)),
 		&unconfirmed,
 		&demand, toPin, pinned,
 	}
@@ -123,7 +126,8 @@ func extendedMessages() []any {
 // declaredFields counts the package's constants whose names end in Field.
 func declaredFields(t *testing.T) (count int) {
 	names, _ := filepath.Glob("*.go")
-	for _, name := range names {
+	shared, _ := filepath.Glob("../../nodekit/protocol/*.go")
+	for _, name := range append(names, shared...) {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
 		if err != nil {
 			t.Fatal(err)
@@ -200,7 +204,7 @@ func TestRangesAreEncodedAndHashedAsDocumented(t *testing.T) {
 		5, 0, 7, 8, 1<<2|1))
 	var digest rangemap.Digest
 	digest.Add(&r)
-	_, got, err := DigestOf(PackDigest(nil, 1, &digest))
+	_, got, err := protocol.DigestOf(protocol.PackDigest(nil, 1, &digest))
 	if err != nil || !reflect.DeepEqual(*got, want) {
 		t.Errorf("the digest is %+v (%v)", got, err)
 	}

@@ -1,10 +1,10 @@
 package pdext
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // These are the calls with which `meridian range recover` rebuilds ranges that have lost a
@@ -41,25 +41,6 @@ type Ballot struct {
 	Number uint64
 }
 
-// Muster lists, in order, the nodes that took part in a rebuild, and then that rebuild's ballot.
-// All other nodes with IDs below the ballot were given up, including any that nobody could name. It
-// is empty if there has been no rebuild.
-type Muster []uint64
-
-// Ballot is 0 if the muster is empty.
-func (r Muster) Ballot() uint64 {
-	if len(r) == 0 {
-		return 0
-	}
-	return r[len(r)-1]
-}
-
-// Excludes says whether the rebuild gave a node up.
-func (r Muster) Excludes(id rangemap.NodeID) bool {
-	_, tookPart := slices.BinarySearch(r, uint64(id))
-	return !tookPart && uint64(id) < r.Ballot()
-}
-
 // Survey asks a node for its replicas that are sealed, have no majority without the Lost nodes, or
 // overlap the Spans.
 type Survey struct {
@@ -71,7 +52,7 @@ type Survey struct {
 	// Seal has the node first stop, for good, every replica that overlaps these spans.
 	Seal []Span
 	// Muster is stored like the bans, so that the node can tell a later generation of it.
-	Muster Muster `json:"Roll,omitempty"`
+	Muster protocol.Muster `json:"Roll,omitempty"`
 	// RebuildTime, unless it is 0, is a timestamp from after the lost nodes have ceased to serve.
 	// The node stores it, and lets no transaction that began below it commit its primary key.
 	RebuildTime uint64 `json:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // RecoveryInfoPath is where a storage node serves its RecoveryInfo over HTTP. That needs no
@@ -31,7 +32,7 @@ type RecoveryInfo struct {
 	// Banned are the nodes that `meridian range recover` has told it to give up.
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
 	// Muster is that of the last such command in which it took part.
-	Muster Muster `json:"roll,omitempty"`
+	Muster protocol.Muster `json:"roll,omitempty"`
 	// Issued is above every timestamp on its disk that the oracle has really issued, or is zero if
 	// the node cannot tell. It is below Timestamp if a false leader has planted a write.
 	Issued uint64 `json:"issued,string,omitempty"`

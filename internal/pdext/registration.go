@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // Registration is what a process says in PutStore.
@@ -20,13 +22,14 @@ type Registration struct {
 func (r Registration) Encode(header *pdpb.RequestHeader) *pdpb.PutStoreRequest {
 	request := &pdpb.PutStoreRequest{Header: header, Store: r.Store}
 	setClaim(request, r.Claim)
-	request.XXX_unrecognized = appendFormatLevel(request.XXX_unrecognized, r.MaxFormatLevel)
+	request.XXX_unrecognized = protocol.AppendFormatLevel(request.XXX_unrecognized,
+		r.MaxFormatLevel)
 	return request
 }
 
 // DecodeRegistration reads a request. TiKV's has a zero Claim.
 func DecodeRegistration(r *pdpb.PutStoreRequest) Registration {
-	return Registration{r.Store, claimOf(r), formatLevelIn(r.XXX_unrecognized)}
+	return Registration{r.Store, claimOf(r), protocol.FormatLevelIn(r.XXX_unrecognized)}
 }
 
 // RegistrationReply answers a process that has asked for an incarnation.
@@ -44,10 +47,10 @@ const rebuildTimeField protowire.Number = 7013
 // Encode returns the answer's unknown fields.
 func (r RegistrationReply) Encode() []byte {
 	g := r.Grant
-	unknown := field(grantField, g.Incarnation.Generation, g.Incarnation.Number, g.Incarnation.Run,
-		g.PreviousRun, g.PreviousEnd, g.InheritedRun, g.InheritedEnd)
-	unknown = appendFormatLevel(unknown, r.FormatLevel)
-	unknown = append(unknown, field(rebuildTimeField, r.RebuildTime)...)
+	unknown := tuple.Field(grantField, g.Incarnation.Generation, g.Incarnation.Number,
+		g.Incarnation.Run, g.PreviousRun, g.PreviousEnd, g.InheritedRun, g.InheritedEnd)
+	unknown = protocol.AppendFormatLevel(unknown, r.FormatLevel)
+	unknown = append(unknown, tuple.Field(rebuildTimeField, r.RebuildTime)...)
 	return appendSeating(unknown, r.Seating)
 }
 
@@ -55,10 +58,10 @@ func (r RegistrationReply) Encode() []byte {
 func DecodeRegistrationReply(answer *pdpb.PutStoreResponse) (r RegistrationReply) {
 	unknown := answer.XXX_unrecognized
 	g := &r.Grant
-	read(unknown, grantField, &g.Incarnation.Generation, &g.Incarnation.Number, &g.Incarnation.Run,
-		&g.PreviousRun, &g.PreviousEnd, &g.InheritedRun, &g.InheritedEnd)
-	r.FormatLevel = formatLevelIn(unknown)
-	read(unknown, rebuildTimeField, &r.RebuildTime)
+	tuple.Read(unknown, grantField, &g.Incarnation.Generation, &g.Incarnation.Number,
+		&g.Incarnation.Run, &g.PreviousRun, &g.PreviousEnd, &g.InheritedRun, &g.InheritedEnd)
+	r.FormatLevel = protocol.FormatLevelIn(unknown)
+	tuple.Read(unknown, rebuildTimeField, &r.RebuildTime)
 	r.Seating = seatingIn(unknown)
 	return r
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // The coordinator tells each node who its notaries are. Package seats has the rules.
@@ -46,7 +47,7 @@ func appendSeating(unknown []byte, s Seating) []byte {
 	for _, node := range s.Nodes() {
 		addrs = protowire.AppendString(addrs, s.Addrs[node])
 	}
-	unknown = append(unknown, field(seatsField, numbers...)...)
+	unknown = append(unknown, tuple.Field(seatsField, numbers...)...)
 	unknown = protowire.AppendTag(unknown, notaryAddrsField, protowire.BytesType)
 	return protowire.AppendBytes(unknown, addrs)
 }
@@ -54,7 +55,7 @@ func appendSeating(unknown []byte, s Seating) []byte {
 // seatingIn reads the unknown fields of an answer to PutStore or StoreHeartbeat. A malformed
 // Seating reads as zero.
 func seatingIn(unknown []byte) (s Seating) {
-	body, _ := find(unknown, seatsField)
+	body, _ := tuple.Find(unknown, seatsField)
 	isWhole := true
 	next := func() uint64 {
 		value, size := binary.Uvarint(body)
@@ -78,7 +79,7 @@ func seatingIn(unknown []byte) (s Seating) {
 	if !isWhole || s.IsZero() || !s.Seats.IsValid() || !s.Next.IsValid() {
 		return Seating{}
 	}
-	addrs, _ := find(unknown, notaryAddrsField)
+	addrs, _ := tuple.Find(unknown, notaryAddrsField)
 	s.Addrs = map[uint64]string{}
 	for _, node := range s.Nodes() {
 		addr, size := protowire.ConsumeString(addrs)
@@ -100,13 +101,13 @@ func addConsent(r *pdpb.StoreHeartbeatRequest, c seats.Consent) {
 	if c.ByBoth {
 		byBoth = 1
 	}
-	r.XXX_unrecognized = append(r.XXX_unrecognized, field(consentField, c.Version, byBoth)...)
+	r.XXX_unrecognized = append(r.XXX_unrecognized, tuple.Field(consentField, c.Version, byBoth)...)
 }
 
 // consentOf returns a heartbeat's consent, which is zero if it has none.
 func consentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 	var byBoth uint64
-	read(r.XXX_unrecognized, consentField, &c.Version, &byBoth)
+	tuple.Read(r.XXX_unrecognized, consentField, &c.Version, &byBoth)
 	c.ByBoth = byBoth != 0
 	return c
 }
@@ -114,13 +115,13 @@ func consentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 // addUnreachable adds to a heartbeat the notaries and nominees that do not answer its sender.
 func addUnreachable(r *pdpb.StoreHeartbeatRequest, nodes []uint64) {
 	if len(nodes) > 0 {
-		r.XXX_unrecognized = append(r.XXX_unrecognized, field(unreachableField, nodes...)...)
+		r.XXX_unrecognized = append(r.XXX_unrecognized, tuple.Field(unreachableField, nodes...)...)
 	}
 }
 
 // unreachableOf returns what addUnreachable added, up to seats.MaxUnreachable nodes.
 func unreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
-	body, _ := find(r.XXX_unrecognized, unreachableField)
+	body, _ := tuple.Find(r.XXX_unrecognized, unreachableField)
 	for len(nodes) < seats.MaxUnreachable {
 		node, size := binary.Uvarint(body)
 		if size <= 0 {
@@ -150,7 +151,7 @@ func appendLetters(unknown []byte, letters []seats.Letter) []byte {
 // lettersIn returns what appendLetters added, as far as that is well formed, and up to
 // seats.MaxLetters.
 func lettersIn(unknown []byte) (letters []seats.Letter) {
-	body, _ := find(unknown, lettersField)
+	body, _ := tuple.Find(unknown, lettersField)
 	for len(letters) < seats.MaxLetters {
 		peer, size := protowire.ConsumeVarint(body)
 		if size < 0 || size == len(body) {

@@ -1,6 +1,10 @@
 package pdext
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
+)
 
 // AppendCommonWitnesses adds to the answer to StoreHeartbeat or GetStore the nodes for which every
 // range must wait, since only they may know of a rebuild.
@@ -8,12 +12,12 @@ func AppendCommonWitnesses(unknown []byte, nodes []uint64) []byte {
 	if len(nodes) == 0 {
 		return unknown
 	}
-	return append(unknown, field(commonWitnessesField, nodes...)...)
+	return append(unknown, tuple.Field(commonWitnessesField, nodes...)...)
 }
 
 // CommonWitnessesIn returns what AppendCommonWitnesses added.
 func CommonWitnessesIn(unknown []byte) (nodes []uint64) {
-	body, _ := find(unknown, commonWitnessesField)
+	body, _ := tuple.Find(unknown, commonWitnessesField)
 	for {
 		node, size := binary.Uvarint(body)
 		if size <= 0 {

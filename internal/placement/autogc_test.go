@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // gcScene is a group whose oracle keeps time, in steps of a second.
@@ -114,8 +114,8 @@ func TestANewLeaderWaitsForHoldsAndRepeatsNoSearch(t *testing.T) {
 	running := s.now()
 	s.oldestHold.Store(uint64(running))
 	s.after(30)
-	clearance, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{
-		Node: 1, SafePoint: uint64(running), Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	clearance, err := s.leader.ReportLocks(s.ctx, protocol.LockReport{
+		Node: 1, SafePoint: uint64(running), Clear: []protocol.Searched{{Range: 100, Version: 1}},
 	})
 	if err != nil || clearance.Cleared != uint64(running) || !clearance.Resolves {
 		t.Fatalf("the search has ended with %+v: %v", clearance, err)
@@ -138,8 +138,8 @@ func TestANewLeaderWaitsForHoldsAndRepeatsNoSearch(t *testing.T) {
 	if cleared := s.after(0).Cleared; cleared != 0 {
 		t.Errorf("a recovered cluster believes an earlier search, for %d", cleared)
 	}
-	clearance, err = s.leader.ReportLocks(s.ctx, pdext.LockReport{
-		Node: 1, SafePoint: uint64(running), Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	clearance, err = s.leader.ReportLocks(s.ctx, protocol.LockReport{
+		Node: 1, SafePoint: uint64(running), Clear: []protocol.Searched{{Range: 100, Version: 1}},
 		Generation: 1,
 	})
 	if err != nil || clearance.Cleared != 0 {
@@ -207,8 +207,8 @@ func TestAStockNodeThatJoinsIsToldNoSafePointWithLocksBelowIt(t *testing.T) {
 	s.after(30)
 	s.failOver(0, 1)
 	moved := join(7)
-	_, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{
-		Node: 1, SafePoint: moved, Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	_, err := s.leader.ReportLocks(s.ctx, protocol.LockReport{
+		Node: 1, SafePoint: moved, Clear: []protocol.Searched{{Range: 100, Version: 1}},
 	})
 	if answer := ask(); err != nil || answer.SafePoint != moved {
 		t.Errorf("a cleared safe point is withheld: %v, %v", answer, err)

@@ -11,10 +11,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The version of a transaction's primary key is the only record that it committed. If that were
@@ -49,7 +49,7 @@ const (
 
 // clearance is the state of the search for locks. Its lock is taken before the map lock.
 type clearance struct {
-	// resolves is as in pdext.Clearance.
+	// resolves is as in protocol.Clearance.
 	resolves atomic.Bool
 
 	mu sync.Mutex
@@ -70,31 +70,31 @@ type lockSearch struct {
 }
 
 type reportedLock struct {
-	pdext.OldLock
+	protocol.OldLock
 	firstAt, lastAt time.Duration
 }
 
 // ReportLocks takes what a storage node has found, and tells it what to collect and to search for.
 func (l *Leader) ReportLocks(
-	ctx context.Context, report pdext.LockReport,
-) (pdext.Clearance, error) {
+	ctx context.Context, report protocol.LockReport,
+) (protocol.Clearance, error) {
 	points, err := l.safePoints()
 	if err != nil {
-		return pdext.Clearance{}, l.Confirmed(ctx, err)
+		return protocol.Clearance{}, l.Confirmed(ctx, err)
 	}
 	if err := l.awaitShownSaved(ctx); err != nil {
-		return pdext.Clearance{}, err
+		return protocol.Clearance{}, err
 	}
 	if report.Generation != 0 && report.Generation != l.fence.Generation {
-		report = pdext.LockReport{Node: report.Node} // The answer has the node start again.
+		report = protocol.LockReport{Node: report.Node} // The answer has the node start again.
 	}
 	spans, unmatched, err := l.searchedSpans(trust.CallerFrom(ctx), report)
 	if err != nil {
-		return pdext.Clearance{}, l.Confirmed(ctx, err)
+		return protocol.Clearance{}, l.Confirmed(ctx, err)
 	}
 	if points.mayLackHolds {
 		// Even the last safe point may be from an entry that the old group never committed.
-		return pdext.Clearance{}, l.Confirm(ctx)
+		return protocol.Clearance{}, l.Confirm(ctx)
 	}
 	answer := l.clearance.note(report, spans, l.rolledSafePoint(points.Collected), l.now())
 	answer.Unmatched = unmatched
@@ -105,7 +105,7 @@ func (l *Leader) ReportLocks(
 
 // oldestNeededOutcome notes a report, and returns the start of the oldest transaction of which any
 // node that may return can have a lock. A node that has not told this leader can have any.
-func (l *Leader) oldestNeededOutcome(report pdext.LockReport) (uint64, error) {
+func (l *Leader) oldestNeededOutcome(report protocol.LockReport) (uint64, error) {
 	oldest := uint64(math.MaxUint64)
 	err := l.besideLookups(func(*rangemap.Map) error {
 		for id, node := range l.nodes {
@@ -125,7 +125,7 @@ func (l *Leader) oldestNeededOutcome(report pdext.LockReport) (uint64, error) {
 // searchedSpans looks up the bounds of a report's ranges. A node is believed only about ranges of
 // which it has a replica.
 func (l *Leader) searchedSpans(
-	caller trust.Caller, report pdext.LockReport,
+	caller trust.Caller, report protocol.LockReport,
 ) (spans []span, unmatched []uint64, err error) {
 	id := rangemap.NodeID(report.Node)
 	err = l.besideLookups(func(m *rangemap.Map) error {
@@ -155,8 +155,8 @@ func (l *Leader) searchedSpans(
 
 // note counts a report, whose ranges have these spans. It begins a search if one is due.
 func (c *clearance) note(
-	report pdext.LockReport, spans []span, safePoint uint64, now time.Duration,
-) pdext.Clearance {
+	report protocol.LockReport, spans []span, safePoint uint64, now time.Duration,
+) protocol.Clearance {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.search == nil && safePoint > c.cleared && now >= c.nextSearchAt {
@@ -173,7 +173,7 @@ func (c *clearance) note(
 			c.search = nil
 		}
 	}
-	answer := pdext.Clearance{Cleared: c.cleared}
+	answer := protocol.Clearance{Cleared: c.cleared}
 	if c.search != nil {
 		answer.Searching = c.search.safePoint
 	}
@@ -189,7 +189,7 @@ func (c *clearance) lastCleared() uint64 {
 	return c.cleared
 }
 
-func (s *lockSearch) note(report pdext.LockReport, spans []span, now time.Duration) {
+func (s *lockSearch) note(report protocol.LockReport, spans []span, now time.Duration) {
 	for _, clear := range spans {
 		// A range is reported again after each split and election, which must hide no stall.
 		if !s.clear.covers(clear) {
@@ -214,7 +214,7 @@ type GCHold struct {
 	SafePoint uint64
 	// Lock is the oldest lock that is known to be in the way. If it is zero, the cause is that no
 	// node has searched the keys from Unsearched on.
-	Lock       pdext.OldLock
+	Lock       protocol.OldLock
 	Unsearched []byte
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestASpanSetFindsItsFirstGap(t *testing.T) {
@@ -43,13 +43,13 @@ func TestASafePointIsClearedOnlyOnceAllKeysAreSearchedForIt(t *testing.T) {
 	var c clearance
 	left := []span{{end: []byte("m")}}
 	right := []span{{start: []byte("m")}}
-	lock := pdext.OldLock{Range: 2, StartTS: 5}
+	lock := protocol.OldLock{Range: 2, StartTS: 5}
 	for _, step := range []struct {
 		what                   string
 		second                 time.Duration
 		safePoint, reportedFor uint64
 		spans                  []span
-		oldest                 pdext.OldLock
+		oldest                 protocol.OldLock
 		cleared, searching     uint64
 		held                   bool
 	}{
@@ -70,7 +70,7 @@ func TestASafePointIsClearedOnlyOnceAllKeysAreSearchedForIt(t *testing.T) {
 			cleared: 20},
 	} {
 		now := step.second * time.Second
-		report := pdext.LockReport{Node: 1, SafePoint: step.reportedFor, Oldest: step.oldest}
+		report := protocol.LockReport{Node: 1, SafePoint: step.reportedFor, Oldest: step.oldest}
 		got := c.note(report, step.spans, step.safePoint, now)
 		held := c.hold(now) != nil
 		if got.Cleared != step.cleared || got.Searching != step.searching || held != step.held {
@@ -83,7 +83,7 @@ func TestASafePointIsClearedOnlyOnceAllKeysAreSearchedForIt(t *testing.T) {
 func TestAStalledSearchIsToldAndLetsOldValuesGo(t *testing.T) {
 	var c clearance
 	c.resolves.Store(true)
-	report := pdext.LockReport{Node: 1, SafePoint: 10}
+	report := protocol.LockReport{Node: 1, SafePoint: 10}
 	for now := time.Duration(0); now <= searchPatience; now += 5 * time.Second {
 		safePoint := 10 + uint64(now.Seconds())
 		got := c.note(report, []span{{end: []byte("m")}}, safePoint, now)

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // TakeConfirmation takes the word of a node that cannot be asked, because it reaches only its
@@ -26,8 +27,8 @@ func (l *Leader) TakeConfirmation(signer trust.Caller, confirmed pdext.Confirmat
 		for _, r := range confirmed.Ranges {
 			c := co.claims.byKey[claimKey{r.ID, r.Leader}]
 			// The claim must be the receiver, since a receiver's term of 0 matches every term.
-			if c != nil && c.report.SameRoute(&r) && c.verdicts[confirmed.Node] != pdext.Holds {
-				c.verdicts[confirmed.Node] = pdext.Holds
+			if c != nil && c.report.SameRoute(&r) && c.verdicts[confirmed.Node] != protocol.Holds {
+				c.verdicts[confirmed.Node] = protocol.Holds
 				co.evaluate(m, c)
 			}
 		}

@@ -7,11 +7,11 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestNothingIsDeletedUntilAnOperatorAgrees(t *testing.T) {
@@ -39,8 +39,8 @@ func TestNothingIsDeletedUntilAnOperatorAgrees(t *testing.T) {
 	if raised, err := s.leader.RaiseSafePoint(s.ctx, uint64(s.now())); raised != before {
 		t.Errorf("a client has raised the safe point to %d (%v)", raised, err)
 	}
-	clearance, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{
-		Node: 1, SafePoint: before, Clear: []pdext.Searched{{Range: 100, Version: 1}},
+	clearance, err := s.leader.ReportLocks(s.ctx, protocol.LockReport{
+		Node: 1, SafePoint: before, Clear: []protocol.Searched{{Range: 100, Version: 1}},
 	})
 	if err != nil || clearance.Cleared != 0 {
 		t.Errorf("a node is told to collect: %+v, %v", clearance, err)
@@ -81,7 +81,7 @@ func TestNodesCollectOnlyAtASafePointThatTheRollHas(t *testing.T) {
 		encoded, _ := json.Marshal(ledger)
 		records := map[string][]byte{roll.LedgerKey: encoded}
 		labtest.Must(t, s.members[0].Term().Commit(s.ctx, records))
-		told, err := s.leader.ReportLocks(s.ctx, pdext.LockReport{Node: 1})
+		told, err := s.leader.ReportLocks(s.ctx, protocol.LockReport{Node: 1})
 		labtest.Must(t, err)
 		return told.Searching
 	}

@@ -14,7 +14,7 @@ func TestRemovedRulesOfItemsAreCaught(t *testing.T) {
 			Says: "for another node",
 		},
 		"any fingerprint confirms": {
-			File: "itemize.go", Old: " || r.fingerprint() != item.Fingerprint", New: "",
+			File: "itemize.go", Old: " || r.Fingerprint() != item.Fingerprint", New: "",
 			Says: "unconfirmed: got",
 		},
 		"later changes are confirmed too": {

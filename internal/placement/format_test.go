@@ -15,12 +15,15 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // heartbeatOf is a heartbeat of this release.
 func heartbeatOf(node uint64, from incarnation.Incarnation) pdext.Heartbeat {
 	return pdext.Heartbeat{
-		Stats:          &pdpb.StoreStats{StoreId: node},
+		Figures: protocol.Figures{
+			Stats: &pdpb.StoreStats{StoreId: node},
+		},
 		Stamp:          incarnation.Stamp{Incarnation: from},
 		MaxFormatLevel: version.MaxFormatLevel,
 	}

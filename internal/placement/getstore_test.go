@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func (m *member) getStore(id uint64) *metapb.Store {
@@ -72,7 +73,7 @@ func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
 	shutDown := func(retires bool) pdpb.ErrorType {
 		request := registrationOf(store(6), pdext.Claim{End: 1})
 		if retires {
-			pdext.AddRetired(request.Store)
+			protocol.AddRetired(request.Store)
 		}
 		answer, err := m.pd.PutStore(m.ctx, request)
 		labtest.Must(t, err)
@@ -98,7 +99,7 @@ func TestARetiredNodeThatRegistersIsDrained(t *testing.T) {
 	g := newGroup(t)
 	m := g.members[0]
 	retired := store(6)
-	pdext.AddRetired(retired)
+	protocol.AddRetired(retired)
 	want(t, "the answer", m.put(retired).GetType(), pdpb.ErrorType_OK)
 	node, err := m.leader().Node(g.ctx, 6)
 	labtest.Must(t, err)
@@ -112,7 +113,7 @@ func TestTheDrainOfARetiredNodeCannotBeCancelled(t *testing.T) {
 	}
 	g := newGroup(t)
 	retired := store(6)
-	pdext.AddRetired(retired)
+	protocol.AddRetired(retired)
 	want(t, "the answer", g.members[0].put(retired).GetType(), pdpb.ErrorType_OK)
 	successor := g.members[1]
 	successor.lead()
@@ -135,9 +136,11 @@ func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
 	m.lead()
 	m.leader()
 	m.beat(header(), 1, 1e12)
-	waiting := &pdext.Serving{Witnesses: []uint64{9}}
+	waiting := &protocol.Serving{Witnesses: []uint64{9}}
 	beat := pdext.Heartbeat{
-		Stats: &pdpb.StoreStats{StoreId: 1}, Serving: waiting, ServingDigest: waiting.Digest(),
+		Figures: protocol.Figures{
+			Stats: &pdpb.StoreStats{StoreId: 1}, Serving: waiting, ServingDigest: waiting.Digest(),
+		},
 	}
 	_, _, err := m.leader().Heartbeat(g.ctx, beat, true)
 	labtest.Must(t, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The bounds are on the members' own clock, so they hold however slowly the test runs.
@@ -69,7 +70,7 @@ func TestAForgottenNodeIsNotTakenBackAfterARebuild(t *testing.T) {
 		}
 	}
 	founder := store(70)
-	pdext.SetJoin(founder, pdext.Join{IDFloor: 100})
+	protocol.SetJoin(founder, protocol.Join{IDFloor: 100})
 	labtest.Must(t, m.leader().GiveUpUnknown(g.ctx, 71))
 	if _, refusal := m.claim(founder, asking(7)); refusal == nil {
 		t.Error("a node that lays out ranges was taken back")
@@ -114,7 +115,7 @@ func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T
 		}, true},
 		"no range has reported since a failover": {func(g *group) *member {
 			ours := store(3)
-			pdext.AddCorroborates(ours)
+			protocol.AddCorroborates(ours)
 			want(g.t, "registering", g.members[0].put(ours), nil)
 			g.members[1].lead()
 			return g.members[1]
@@ -153,9 +154,9 @@ func TestANewNodeWhoseIDIsOlderThanARebuildIsToldToTakeAnother(t *testing.T) {
 	labtest.Must(t, m.leader().GiveUpUnknown(g.ctx, 9))
 	for id, isOutdated := range map[uint64]bool{1: false, 8: true, 10: false} {
 		node := store(id)
-		pdext.AddTakenIn(node, 1)
+		protocol.AddTakenIn(node, 1)
 		refusal := m.startAtItsAddress(node)
-		if strings.Contains(refusal.GetMessage(), pdext.OutdatedID) != isOutdated {
+		if strings.Contains(refusal.GetMessage(), protocol.OutdatedID) != isOutdated {
 			t.Errorf("node %d gets %v", id, refusal)
 		}
 	}

@@ -30,11 +30,11 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const clusterID = 7
@@ -474,7 +474,7 @@ func report(id uint64, start, end string, version, confVer uint64) *pdpb.RegionH
 
 func knowing(term uint64) *pdpb.RequestHeader {
 	h := header()
-	pdext.SetKnownFence(h, leadership.Fence{Generation: 1, Term: term})
+	protocol.SetKnownFence(h, leadership.Fence{Generation: 1, Term: term})
 	return h
 }
 

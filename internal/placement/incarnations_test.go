@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 type dialFunc = func(ctx context.Context, addr string) (net.Conn, error)
@@ -158,7 +159,7 @@ func TestClaimingAnAddressDisplacesNobody(t *testing.T) {
 	g.listeners.Delete(store(3).Address)
 	g.skipped.Add(int64(time.Minute))
 	empty := &metapb.Store{Id: 9, Address: store(3).Address}
-	pdext.SetJoin(empty, pdext.Join{Replaces: 3})
+	protocol.SetJoin(empty, protocol.Join{Replaces: 3})
 	_, refusal := a.claim(empty, asking(77))
 	want(t, "refused", strings.Contains(refusal.GetMessage(), "does not answer there"), true)
 	want(t, "the occupant's heartbeat", a.beat(header(), 3, 1e12), nil)
@@ -176,7 +177,7 @@ func TestAStandInDoesNotAccountForItsPredecessor(t *testing.T) {
 	b := g.members[1]
 	b.lead()
 	empty := &metapb.Store{Id: 9, Address: store(3).Address}
-	pdext.SetJoin(empty, pdext.Join{Replaces: 3})
+	protocol.SetJoin(empty, protocol.Join{Replaces: 3})
 	want(t, "the empty node", b.startAtItsAddress(empty), nil)
 	want(t, "its heartbeat", b.beat(header(), 9, 1e12), nil)
 	time.Sleep(2 * time.Second) // The leader reviews its records once a second.
@@ -198,7 +199,7 @@ func TestOldCopyThatMovedANodeDoesNotGetItCountedAsLost(t *testing.T) {
 	const elsewhere = "node-elsewhere:1"
 	want(t, "the copy", a.startAtItsAddress(&metapb.Store{Id: 3, Address: elsewhere}), nil)
 	empty := &metapb.Store{Id: 9, Address: elsewhere}
-	pdext.SetJoin(empty, pdext.Join{Replaces: 3})
+	protocol.SetJoin(empty, protocol.Join{Replaces: 3})
 	want(t, "the same process, once it has been exposed", a.startAtItsAddress(empty), nil)
 	node, err := a.leader().Node(g.ctx, 3)
 	labtest.Must(t, err)

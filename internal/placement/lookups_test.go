@@ -13,9 +13,9 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // frame is a placement.Lookup. Its answer has each key's range and version, or "none".
@@ -99,7 +99,7 @@ func TestOnlyStorageNodesGetRoutesOnceTheRollHasRunOut(t *testing.T) {
 	g.rollHasRunOut.Store(true)
 	want(t, "the routes for a frame", <-a.lookUp("h"), "[]")
 	ofNode := header()
-	pdext.SetKnownFence(ofNode, a.leader().Fence())
+	protocol.SetKnownFence(ofNode, a.leader().Fence())
 	for _, h := range []*pdpb.RequestHeader{header(), ofNode} {
 		_, err := a.pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{Header: h})
 		want(t, "whether a call is answered", err == nil, h == ofNode)

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // As just after a restore, no route shows that nodes 2 and 3 share a range.
@@ -24,7 +25,8 @@ func TestMaintenanceIsRefusedForANodeWhoseRangesHaveNoRoutes(t *testing.T) {
 	labtest.Must(t, l.Purge(g.ctx, nil, nil))
 	for id, replicas := range map[rangemap.NodeID]int{2: 1, 3: 1, 4: 0} {
 		stats := &pdpb.StoreStats{StoreId: uint64(id), RegionCount: uint32(replicas)}
-		_, _, err := l.Heartbeat(g.ctx, pdext.Heartbeat{Stats: stats}, true)
+		beat := pdext.Heartbeat{Figures: protocol.Figures{Stats: stats}}
+		_, _, err := l.Heartbeat(g.ctx, beat, true)
 		labtest.Must(t, err)
 	}
 	if err := l.Maintain(g.ctx, time.Minute, 2, 3); !errors.Is(err, placement.ErrRefused) {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func (g *group) refusal(a answer, err error) *pdpb.Error {
@@ -112,7 +112,7 @@ func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
 	b := g.members[1]
 	a.tell(three()...)
 	reborn := &metapb.Store{Id: 9, Address: store(6).Address}
-	pdext.SetJoin(reborn, pdext.Join{Replaces: 6})
+	protocol.SetJoin(reborn, protocol.Join{Replaces: 6})
 	want(t, "joining", a.startAtItsAddress(reborn), nil)
 	labtest.Await(t, func() error {
 		if node, err := a.leader().Node(g.ctx, 6); node.State != "removed" {
@@ -135,7 +135,7 @@ func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
 	b := g.members[1]
 	a.tell(three()...)
 	standIn := &metapb.Store{Id: 9, Address: store(3).Address}
-	pdext.SetJoin(standIn, pdext.Join{Replaces: 3})
+	protocol.SetJoin(standIn, protocol.Join{Replaces: 3})
 	want(t, "an empty disk joining", a.startAtItsAddress(standIn), nil)
 	b.lead()
 	want(t, "the right disk returning", b.startAtItsAddress(store(3)), nil)
@@ -192,7 +192,7 @@ func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
 	session := a.leader().OpenSession(trust.Caller{})
 	for _, r := range many(1000, 2) {
 		r.Region.Peers[2].StoreId = 7
-		session.Report(pdext.RangeOfReport(r))
+		session.Report(protocol.RangeOfReport(r))
 	}
 	labtest.Await(t, func() error {
 		if _, rejected := a.leader().Reports(); rejected < 1000 {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestOutcomesAreKeptForEveryNodeThatMayReturn(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOutcomesAreKeptForEveryNodeThatMayReturn(t *testing.T) {
 	tell := func(nodes, needsFrom, want uint64) {
 		t.Helper()
 		for node := uint64(1); node <= nodes; node++ {
-			report := pdext.LockReport{Node: node, NeedsFrom: needsFrom}
+			report := protocol.LockReport{Node: node, NeedsFrom: needsFrom}
 			answer, err := s.leader.ReportLocks(s.ctx, report)
 			if err != nil || (node == nodes && answer.KeepFrom != want) {
 				t.Fatalf("outcomes are kept from %d, and not %d: %v", answer.KeepFrom, want, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -140,7 +141,7 @@ func (co *corroboration) pinsAdmit(route *rangemap.Range, c *claim) bool {
 		From: route, To: &c.report, IsOverdue: co.now()-c.madeAt > quickTries*quickRetry,
 		IsHeldBy: func(node rangemap.NodeID) bool {
 			// A split's announcement, which has no session, only guesses at its reporter.
-			return (node == c.reporter && c.from != nil) || c.verdicts[node] == pdext.Holds
+			return (node == c.reporter && c.from != nil) || c.verdicts[node] == protocol.Holds
 		},
 	})
 }

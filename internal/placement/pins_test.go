@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The oracle's time stands still in these tests, until they move it.
@@ -17,7 +18,7 @@ import (
 // newPinnedFleet has node 3 pin range 200. Only node 2 answers questions.
 func newPinnedFleet(t *testing.T) (*fleet, pdext.Pins) {
 	f := newFleet(t, true)
-	f.answers(2, pdext.Holds)
+	f.answers(2, protocol.Holds)
 	granted := f.pin(1)
 	want(t, "the route is pinned", granted.IsPinned[0], true)
 	return f, granted
@@ -66,7 +67,7 @@ func TestAPinHoldsUpNoChangeThatItsHolderKnowsOf(t *testing.T) {
 	}
 	f, _ := newPinnedFleet(t)
 	f.takes(f.report(report(200, "g", "p", 3, 2)))
-	f.answers(3, pdext.Holds)
+	f.answers(3, protocol.Holds)
 	f.takes(f.report(report(200, "g", "p", 3, 3), 1, 4, 3))
 	want(t, "an old route is pinned", f.pin(1).IsPinned[0], false)
 }
@@ -104,7 +105,7 @@ func TestPinsOutlastALeaderAndAPurge(t *testing.T) {
 			for id := range f.sessions {
 				f.sessions[id] = f.leader.OpenSession(f.joiner(id, true).Caller)
 			}
-			f.answers(2, pdext.Holds)
+			f.answers(2, protocol.Holds)
 			moved := f.report(report(200, "g", "p", 3, 2), 1, 2, 4)
 			f.holdsBack(moved)
 			f.setOracle(granted.EndsMillis + 1)

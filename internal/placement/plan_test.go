@@ -14,9 +14,9 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // heartbeatAll keeps the six nodes alive, knowing a term, until the test ends.
@@ -67,7 +67,7 @@ func TestMissingReplicaIsAddedWithFencedCommands(t *testing.T) {
 	stream := a.send(short)
 
 	add := a.next(stream)
-	fence, _ := pdext.FenceOf(add.Header)
+	fence, _ := protocol.FenceOf(add.Header)
 	learner := add.ChangePeer.GetPeer()
 	want(t,
 		"command", []any{fence, add.RegionEpoch, add.TargetPeer, add.ChangePeer.GetChangeType()},
@@ -78,7 +78,7 @@ func TestMissingReplicaIsAddedWithFencedCommands(t *testing.T) {
 			eraftpb.ConfChangeType_AddLearnerNode,
 		})
 	want(t, "in the third rack, with a new ID and a rate",
-		[]bool{learner.StoreId%3 == 0, learner.Id > 102, pdext.CopyRateOf(add) > 0},
+		[]bool{learner.StoreId%3 == 0, learner.Id > 102, protocol.CopyRateOf(add) > 0},
 		[]bool{true, true, true})
 
 	short.Region.Peers = append(short.Region.Peers, learner)
@@ -136,7 +136,7 @@ func TestNewLeaderCommandsOnlyOnReportsMadeUnderItsFence(t *testing.T) {
 
 	short.Region.RegionEpoch.ConfVer = 5
 	stream := b.tell(short)
-	fence, _ := pdext.FenceOf(b.next(stream).Header)
+	fence, _ := protocol.FenceOf(b.next(stream).Header)
 	want(t, "the fence that the stream tells first", fence.Term, 2)
 	b.inspect(func(v *rangemap.Map, _ *planner.Planner) {
 		want(t, "fresh ranges", v.FreshLen(), 0)

@@ -9,12 +9,12 @@ import (
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Nodes 3 and 4 have one replica of three, but two of node 1's three seats.
@@ -85,7 +85,7 @@ func TestTheChoosersLearnOfARuleOfFiveReplicas(t *testing.T) {
 	want(t, "two nodes must be spare", needs.TwoSpare, true)
 }
 
-func (s seatedNodes) say(m *member, node uint64, lists pdext.Serving) {
+func (s seatedNodes) say(m *member, node uint64, lists protocol.Serving) {
 	beat := heartbeatOf(node, s.running[node])
 	beat.Serving = &lists
 	beat.ServingDigest = lists.Digest()
@@ -100,22 +100,22 @@ func TestMaintenanceIsRefusedOnlyWhileACutIsStillReported(t *testing.T) {
 	a := g.members[0]
 	nodes := a.startSeatedNodes(1, 2, 3)
 	a.tell(report(100, "", "", 3, 1))
-	cut := pdext.Serving{Unheard: []uint64{3}}
-	maintainWhileSaying := func(later pdext.Serving) error {
+	cut := protocol.Serving{Unheard: []uint64{3}}
+	maintainWhileSaying := func(later protocol.Serving) error {
 		nodes.say(a, 2, cut)
 		outcome := make(chan error, 1)
 		go func() { outcome <- a.leader().Maintain(g.ctx, time.Hour, 1) }()
 		for len(outcome) == 0 {
 			g.clock.sleep(500 * time.Millisecond)
 			nodes.say(a, 2, later)
-			nodes.say(a, 3, pdext.Serving{})
+			nodes.say(a, 3, protocol.Serving{})
 		}
 		return <-outcome
 	}
 	if err := maintainWhileSaying(cut); !errors.Is(err, planner.ErrReplicasApart) {
 		t.Errorf("maintenance beside a cut link gives %v", err)
 	}
-	labtest.Must(t, maintainWhileSaying(pdext.Serving{}))
+	labtest.Must(t, maintainWhileSaying(protocol.Serving{}))
 }
 
 func TestAnUnreportedRangeIsServedOnlyIfItsRouteIsGiven(t *testing.T) {
@@ -129,7 +129,7 @@ func TestAnUnreportedRangeIsServedOnlyIfItsRouteIsGiven(t *testing.T) {
 	inNewTerm := func() (found availability.Availability) {
 		a.lead()
 		l := a.leader()
-		nodes.say(a, 1, pdext.Serving{Served: []uint64{100}})
+		nodes.say(a, 1, protocol.Serving{Served: []uint64{100}})
 		look := func(m *rangemap.Map, p *planner.Planner, now time.Duration) error {
 			r, _ := m.Range(100)
 			found = availability.NodesOf(l, m, p, now).Assess(&r).Availability

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestAReceiptComesOnceItsReportsAreInTheMap(t *testing.T) {
@@ -14,10 +14,10 @@ func TestAReceiptComesOnceItsReportsAreInTheMap(t *testing.T) {
 	}
 	a := newGroup(t).members[0]
 	const ranges = 1000
-	stream := a.send(pdext.AskForReceipt(pdext.Pack(knowing(1), many(ranges, 2)), 7))
+	stream := a.send(protocol.AskForReceipt(protocol.Pack(knowing(1), many(ranges, 2)), 7))
 	message, err := stream.Recv()
 	labtest.Must(t, err)
-	want(t, "the receipt", pdext.ReceiptOf(message), 7)
+	want(t, "the receipt", protocol.ReceiptOf(message), 7)
 	want(t, "ranges", a.leader().RangeCount(), ranges)
 }
 
@@ -31,11 +31,11 @@ func TestARefusedLookupAsksForItsRange(t *testing.T) {
 	a.tell(report(200, "g", "p", 3, 1))
 	g.loseASplit(a)
 	b.lead()
-	stream := b.send(pdext.AskForReceipt(pdext.PackAnswers(knowing(2), 1, nil), 1))
+	stream := b.send(protocol.AskForReceipt(protocol.PackAnswers(knowing(2), 1, nil), 1))
 	_, err := stream.Recv()
 	labtest.Must(t, err)
 	b.refusesOrGives(4)
 	message, err := stream.Recv()
 	labtest.Must(t, err)
-	want(t, "wanted ranges", pdext.WantedOf(message), []uint64{200})
+	want(t, "wanted ranges", protocol.WantedOf(message), []uint64{200})
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // restore has the member lead a generation that begins from a backup and the latest roll.
@@ -72,7 +72,7 @@ func TestANodeThatOnlyTheRollNamesIsNotTakenForTiKV(t *testing.T) {
 	a := newGCScene(newGroup(t)).members[0]
 	backup := a.Records("")
 	newer := store(7)
-	pdext.AddCorroborates(newer)
+	protocol.AddCorroborates(newer)
 	want(t, "the start's refusal", a.startAtItsAddress(newer), nil)
 
 	a.restore(backup)

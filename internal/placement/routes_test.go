@@ -20,8 +20,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func three() []*pdpb.RegionHeartbeatRequest {
@@ -369,7 +369,7 @@ func TestFollowerThatFellFarBehindCatchesUp(t *testing.T) {
 // knownRoutes is the routes that a leader has, whether or not it may give them out.
 func (m *member) knownRoutes() (routes []string) {
 	m.leader().Sweep(nil, nil, func(r *rangemap.Range) bool {
-		routes = append(routes, fmt.Sprint(pdext.RegionOf(*r), r.Leader, r.Term))
+		routes = append(routes, fmt.Sprint(protocol.RegionOf(*r), r.Leader, r.Term))
 		return true
 	})
 	return routes
@@ -424,7 +424,7 @@ func TestFloodIsAbsorbedWithoutRetries(t *testing.T) {
 	a := g.members[0]
 	reports := many(20_000, 2)
 	for part := range slices.Chunk(reports, 2000) {
-		go a.send(pdext.Pack(knowing(1), part), pdext.Pack(knowing(1), part))
+		go a.send(protocol.Pack(knowing(1), part), protocol.Pack(knowing(1), part))
 	}
 	labtest.Await(t, func() error {
 		if n := len(a.everything()); n != len(reports) {
@@ -629,7 +629,7 @@ func TestUncheckedReportDoesNotCountWhereRoutesWereLost(t *testing.T) {
 	b.refusesOrGives(4)
 	stale := report(200, "g", "p", 3, 1)
 	stale.Header = knowing(2)
-	pdext.MarkUnchecked(stale.Header)
+	protocol.MarkUnchecked(stale.Header)
 	digest := digestOf(2, stale)
 	digest.Header = stale.Header
 	stream := b.send(digest, stale)
@@ -642,7 +642,7 @@ func TestUncheckedReportDoesNotCountWhereRoutesWereLost(t *testing.T) {
 	b.refusesOrGives(4)
 	message, err := stream.Recv()
 	labtest.Must(t, err)
-	want(t, "a demand for quorum checks", pdext.DemandsChecks(message), true)
+	want(t, "a demand for quorum checks", protocol.DemandsChecks(message), true)
 }
 
 // Earlier versions split ranges at keys of any length. Those ranges need routes to be repaired.

@@ -10,11 +10,11 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // savedJudge compares each answer with the worst log from which a recovery could then begin.
@@ -64,7 +64,7 @@ func (j *savedJudge) readSafePoints() {
 	j.toldSafePoint("a client's safe point", safePoint, err)
 	state, err := j.leader.GC(j.ctx)
 	j.toldSafePoint("an operator's safe point", uint64(state.SafePoint), err)
-	clearance, err := j.leader.ReportLocks(j.ctx, pdext.LockReport{Node: 1})
+	clearance, err := j.leader.ReportLocks(j.ctx, protocol.LockReport{Node: 1})
 	j.toldSafePoint("a node's safe point", clearance.Searching, err)
 }
 

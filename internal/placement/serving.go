@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // A route says who led a range when it last reported, but not whether the range is served now: a
@@ -30,7 +30,7 @@ const (
 // listedIDs counts the IDs of ranges, and those of nodes, in some heartbeats' lists.
 type listedIDs struct{ ranges, peers int }
 
-func (c listedIDs) plus(lists *pdext.Serving, times int) listedIDs {
+func (c listedIDs) plus(lists *protocol.Serving, times int) listedIDs {
 	if lists != nil {
 		ranges := len(lists.Served) + len(lists.Waiting)
 		c.ranges += times * ranges
@@ -42,7 +42,7 @@ func (c listedIDs) plus(lists *pdext.Serving, times int) listedIDs {
 // Evidence is what a storage node has lately said of whether its ranges are served.
 type Evidence struct {
 	// Serving is nil if the node has said nothing within EvidenceLifetime. It is never modified.
-	*pdext.Serving
+	*protocol.Serving
 	// Stamp dates the lists. A route with a later stamp may be newer than they are, so its absence
 	// from them proves nothing.
 	Stamp rangemap.Stamp
@@ -71,7 +71,7 @@ type heardServing struct {
 
 // takeServing takes the lists of a heartbeat that Heartbeat has accepted. Lists that have not
 // changed are sent as just their digest.
-func (l *Leader) takeServing(id rangemap.NodeID, lists *pdext.Serving, digest uint64) error {
+func (l *Leader) takeServing(id rangemap.NodeID, lists *protocol.Serving, digest uint64) error {
 	return l.besideLookups(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // After a power cut, each of 500 nodes of one certificate lists its 24,000 replicas as waiting. So
@@ -15,7 +15,7 @@ func TestListsOfRangesCostNoNodeItsLease(t *testing.T) {
 	l := &Leader{nodes: registry.Nodes{}, listed: map[string]listedIDs{}}
 	l.serving = map[rangemap.NodeID]heardServing{}
 	l.now = func() time.Duration { return 0 }
-	hear := func(id rangemap.NodeID, lists pdext.Serving) error {
+	hear := func(id rangemap.NodeID, lists protocol.Serving) error {
 		if l.nodes[id] == nil {
 			l.nodes[id] = &registry.Node{Record: registry.Record{Holder: "store"}}
 			l.nodes[id].Record.ID = id
@@ -27,7 +27,7 @@ func TestListsOfRangesCostNoNodeItsLease(t *testing.T) {
 		}
 		return err
 	}
-	waiting := pdext.Serving{Waiting: make([]uint64, 24_000), Banned: []uint64{9999}}
+	waiting := protocol.Serving{Waiting: make([]uint64, 24_000), Banned: []uint64{9999}}
 	for id := range rangemap.NodeID(800) {
 		if err := hear(id, waiting); err != nil || len(l.serving[id].Banned) != 1 {
 			t.Fatalf("node %d is refused, or its ban is dropped: %v", id, err)
@@ -36,13 +36,13 @@ func TestListsOfRangesCostNoNodeItsLease(t *testing.T) {
 	if l.Evidence(499).Serving == nil || l.Evidence(799).Serving != nil {
 		t.Error("evidence must be kept within the limit, and unknown beyond it")
 	}
-	if hear(0, pdext.Serving{}) != nil || hear(799, waiting) != nil {
+	if hear(0, protocol.Serving{}) != nil || hear(799, waiting) != nil {
 		t.Error("a later heartbeat is refused")
 	}
 	if l.Evidence(799).Serving == nil {
 		t.Error("room that another node has freed is not used")
 	}
-	if hear(0, pdext.Serving{Banned: make([]uint64, maxPeersOfHolder)}) == nil {
+	if hear(0, protocol.Serving{Banned: make([]uint64, maxPeersOfHolder)}) == nil {
 		t.Error("a node gets a lease, although its bans are not kept")
 	}
 }

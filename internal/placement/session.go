@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // outboxSize is how many messages can wait to be sent to a node. Further ones are dropped, so that
@@ -34,7 +34,7 @@ type Message struct {
 	Command               *Command
 	Range                 rangemap.RangeID
 	Rejected              error
-	CorroborationRequests []pdext.CorroborationRequest
+	CorroborationRequests []protocol.CorroborationRequest
 	Differing             *rangemap.BucketSet
 	Unconfirmed           *[]rangemap.RangeID
 	DemandsChecks         bool

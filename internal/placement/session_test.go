@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestReceiptsOfAllStreamsShareOneRate(t *testing.T) {
@@ -46,7 +46,7 @@ func TestATrickleOfQuestionsToManyNodesIsAFlood(t *testing.T) {
 	askEvery := func(pause time.Duration) {
 		for node := range rangemap.NodeID(1000) {
 			now += pause
-			l.corroboration.claims.unsent[node] = make([]pdext.CorroborationRequest, 1)
+			l.corroboration.claims.unsent[node] = make([]protocol.CorroborationRequest, 1)
 			l.corroboration.claims.sendQuestions(now)
 		}
 	}

@@ -10,17 +10,17 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func digestOf(term uint64, reports ...*pdpb.RegionHeartbeatRequest) *pdpb.RegionHeartbeatRequest {
 	var digest rangemap.Digest
 	for _, each := range reports {
-		digest.Add(new(pdext.RangeOfReport(each)))
+		digest.Add(new(protocol.RangeOfReport(each)))
 	}
-	return pdext.PackDigest(knowing(term), 1, &digest)
+	return protocol.PackDigest(knowing(term), 1, &digest)
 }
 
 // freshAfter sends digests, and returns which ranges are fresh once one has been answered.
@@ -29,7 +29,7 @@ func (m *member) freshAfter(digests ...*pdpb.RegionHeartbeatRequest) (fresh []ra
 	for answered := false; !answered; {
 		message, err := stream.Recv()
 		labtest.Must(m.t, err)
-		_, answered = pdext.DifferingOf(message)
+		_, answered = protocol.DifferingOf(message)
 	}
 	look := func(v *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
 		for r := range v.Scan(nil, nil) {
@@ -85,11 +85,11 @@ func (m *member) unconfirmed(
 ) []uint64 {
 	var items rangemap.Itemized
 	for _, each := range reports {
-		items.Add(new(pdext.RangeOfReport(each)))
+		items.Add(new(protocol.RangeOfReport(each)))
 	}
-	message, err := m.send(pdext.PackItems(knowing(2), node, &items)).Recv()
+	message, err := m.send(protocol.PackItems(knowing(2), node, &items)).Recv()
 	labtest.Must(m.t, err)
-	ids, isAnswer := pdext.UnconfirmedOf(message)
+	ids, isAnswer := protocol.UnconfirmedOf(message)
 	want(m.t, "an answer to the items", isAnswer, true)
 	return ids
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // After `recover`, the leader's route may be from before a split. Here that route is on nodes 1, 2
@@ -21,14 +21,14 @@ func TestBothHalvesOfAForgottenSplitGetRoutesAfterRecover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, true)
 			const lowerID = 200
-			f.judges(2, func(r rangemap.Range) pdext.Verdict {
+			f.judges(2, func(r rangemap.Range) protocol.Verdict {
 				if r.ID == lowerID {
-					return pdext.Holds
+					return protocol.Holds
 				}
-				return pdext.Unaffected
+				return protocol.Unaffected
 			})
-			f.answers(4, pdext.Holds)
-			f.answers(5, pdext.Holds)
+			f.answers(4, protocol.Holds)
+			f.answers(5, protocol.Holds)
 			lower := report(lowerID, "g", "k", 4, 1)
 			f.takes(f.report(lower))
 

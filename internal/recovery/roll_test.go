@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const horizon = now + 40_000
@@ -155,7 +156,7 @@ func TestARestoreWaitsForEveryKeepersPromise(t *testing.T) {
 func TestWitnessesAreHeardIfANodeKnowsOfARebuildThatTheRollLacks(t *testing.T) {
 	for ballot, isFromRoll := range map[uint64]bool{0: true, 50: false} {
 		k := newKeepers(t)
-		k.Nodes["3"].Muster = pdext.Muster{3, ballot}
+		k.Nodes["3"].Muster = protocol.Muster{3, ballot}
 		p, err := k.Restoration(backup, members, now)
 		keys := fmt.Sprint(p.State.Records)
 		if err != nil || strings.Contains(keys, "from-roll") != isFromRoll {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // copyingRate returns the rate of the copy that the leader of key is sending, or 0.
@@ -29,7 +29,7 @@ func (c *cluster) beginSlowCopy(key []byte, to *host) (at func(uint64) func(rout
 	add := c.addLearner(to.id())
 	at = func(bytesPerS uint64) func(route) command {
 		return func(route) command {
-			pdext.SetCopyRate(&add, bytesPerS)
+			protocol.SetCopyRate(&add, bytesPerS)
 			return add
 		}
 	}
@@ -72,7 +72,7 @@ func TestCopyThatADeposedCoordinatorGrantedIsRefused(t *testing.T) {
 	successor := leadership.Fence{Generation: 1, Term: 2}
 	to.inspect(func(n *node) { n.raiseFence(successor) })
 	add := c.addLearner(to.id())
-	pdext.SetCopyRate(&add, 1<<30)
+	protocol.SetCopyRate(&add, 1<<30)
 	order := func(route) command { return add }
 	leader := c.hostOf(c.routeTo(key).leader)
 	hasTried := func(r *replica) bool {

@@ -8,11 +8,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/collector"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file connects the node to package collector, which resolves old locks and removes old
@@ -62,11 +62,11 @@ func (p *process) readUnmetered(
 }
 
 func (p *process) reportLocks(
-	ctx context.Context, report pdext.LockReport,
+	ctx context.Context, report protocol.LockReport,
 ) (*pdpb.GetGCSafePointResponse, error) {
 	leader := p.coordinator.Leader()
 	request := &pdpb.GetGCSafePointRequest{Header: leader.Header()}
-	pdext.SetLockReport(request, report)
+	protocol.SetLockReport(request, report)
 	answer, err := coord.Call(ctx, leader.PD.GetGCSafePoint, request)
 	if err == nil {
 		p.safePoint.Store(max(p.safePoint.Load(), answer.SafePoint))

@@ -7,6 +7,8 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // A report that changes a route needs a second replica's word (corroborate.go). If the other
@@ -41,7 +43,7 @@ func (c *confirmations) take() (signed [][]byte) {
 }
 
 // askPeersToConfirm passes on the questions that are about this node's own reports.
-func (n *node) askPeersToConfirm(questions []pdext.CorroborationRequest) {
+func (n *node) askPeersToConfirm(questions []protocol.CorroborationRequest) {
 	bodies := map[uint64][]byte{}
 	for _, q := range questions {
 		if uint64(q.Range.Leader) != n.id {
@@ -71,7 +73,7 @@ func (n *node) answerConfirmRequest(from uint64, body []byte) {
 	confirmed := pdext.Confirmation{
 		Cluster: n.Cluster, Generation: n.fence.Generation, Node: rangemap.NodeID(n.id),
 	}
-	err := rangemap.Decode(body, func(r rangemap.Range) {
+	err := model.Decode(body, func(r rangemap.Range) {
 		if uint64(r.Leader) == from && len(confirmed.Ranges) < pdext.MaxConfirmed && n.holds(&r) {
 			confirmed.Ranges = append(confirmed.Ranges, r.Clone())
 		}

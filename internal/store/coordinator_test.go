@@ -21,6 +21,8 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const testCluster = 7
@@ -117,7 +119,7 @@ type route struct {
 func (p *fakeCoordinator) header() *pdpb.ResponseHeader {
 	header := &pdpb.ResponseHeader{ClusterId: testCluster}
 	if p.fence != (leadership.Fence{}) {
-		pdext.SetFence(header, p.fence)
+		protocol.SetFence(header, p.fence)
 	}
 	return header
 }
@@ -203,7 +205,7 @@ func (p *fakeCoordinator) PutStore(
 	_ context.Context, r *pdpb.PutStoreRequest,
 ) (*pdpb.PutStoreResponse, error) {
 	defer p.locked()()
-	if pdext.IsRetired(r.Store) && pdext.DecodeRegistration(r).Claim.End != 0 {
+	if protocol.IsRetired(r.Store) && pdext.DecodeRegistration(r).Claim.End != 0 {
 		p.retired.Store(r.Store.Id, true)
 		return &pdpb.PutStoreResponse{Header: p.header()}, nil
 	}
@@ -211,10 +213,10 @@ func (p *fakeCoordinator) PutStore(
 	if isDrained || p.nodes[r.Store.Id].GetPhysicallyDestroyed() {
 		return &pdpb.PutStoreResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
-	var join pdext.Join
+	var join protocol.Join
 	var claim pdext.Claim
 	if p.fence != (leadership.Fence{}) {
-		join = pdext.JoinOf(r.Store)
+		join = protocol.JoinOf(r.Store)
 		claim = pdext.DecodeRegistration(r).Claim
 	}
 	id := r.Store.Id
@@ -331,7 +333,7 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	h := pdext.DecodeHeartbeat(r)
 	p.stats[r.Stats.StoreId] = r.Stats
 	p.leftovers.Store(r.Stats.StoreId, h.Leftovers)
-	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
+	p.known[r.Stats.StoreId], _ = protocol.KnownFence(r.Header)
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
 	id := r.Stats.StoreId
 	reply := pdext.HeartbeatReply{
@@ -388,7 +390,7 @@ func (p *fakeCoordinator) BatchScanRegions(
 }
 
 func overlap(a, b *metapb.Region) bool {
-	return rangemap.BeforeEnd(a.StartKey, b.EndKey) && rangemap.BeforeEnd(b.StartKey, a.EndKey)
+	return model.BeforeEnd(a.StartKey, b.EndKey) && model.BeforeEnd(b.StartKey, a.EndKey)
 }
 
 func (p *fakeCoordinator) routes() []route {
@@ -420,9 +422,9 @@ func (p *fakeCoordinator) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) 
 		}
 		if err == nil {
 			p.confirm(reports, commands)
-			err = pdext.Unpack(reports, p.note)
+			err = protocol.Unpack(reports, p.note)
 		}
-		if err == nil && pdext.SerialOf(reports) != 0 {
+		if err == nil && protocol.SerialOf(reports) != 0 {
 			commands <- p.receiptFor(reports)
 		}
 		if err != nil {
@@ -436,7 +438,7 @@ func (p *fakeCoordinator) receiptFor(
 ) *pdpb.RegionHeartbeatResponse {
 	defer p.locked()()
 	receipt := &pdpb.RegionHeartbeatResponse{Header: p.header()}
-	pdext.SetReceipt(receipt, pdext.SerialOf(pack))
+	protocol.SetReceipt(receipt, protocol.SerialOf(pack))
 	return receipt
 }
 
@@ -444,8 +446,8 @@ func (p *fakeCoordinator) receiptFor(
 func (p *fakeCoordinator) confirm(
 	message *pdpb.RegionHeartbeatRequest, answers chan<- *pdpb.RegionHeartbeatResponse,
 ) {
-	node, digest, _ := pdext.DigestOf(message)
-	itemizer, items, _ := pdext.ItemsOf(message)
+	node, digest, _ := protocol.DigestOf(message)
+	itemizer, items, _ := protocol.ItemsOf(message)
 	if digest == nil && items == nil {
 		return
 	}
@@ -462,11 +464,11 @@ func (p *fakeCoordinator) confirm(
 	answer := &pdpb.RegionHeartbeatResponse{Header: p.header()}
 	if digest != nil {
 		differing, _ := view.ConfirmDigest(node, digest, 0)
-		pdext.SetDiffering(answer, differing)
-		pdext.InviteItems(answer)
+		protocol.SetDiffering(answer, differing)
+		protocol.InviteItems(answer)
 	} else {
 		unconfirmed, _ := view.ConfirmItems(node, items, 0)
-		pdext.SetUnconfirmed(answer, unconfirmed)
+		protocol.SetUnconfirmed(answer, unconfirmed)
 	}
 	select {
 	case answers <- answer:
@@ -478,7 +480,7 @@ func (p *fakeCoordinator) note(r rangemap.Range) {
 	defer p.locked()()
 	next := route{
 		Descriptor: rangedesc.Descriptor{
-			Region:   pdext.RegionOf(r.Clone()),
+			Region:   protocol.RegionOf(r.Clone()),
 			Declared: uint64(r.Bytes),
 		},
 		leader: uint64(r.Leader),

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // A node with a stolen certificate could report false routes. So the coordinator lets no report
@@ -13,14 +13,14 @@ import (
 
 // maxAnswers bounds the answers that wait to be sent. The coordinator asks again for those that are
 // dropped.
-const maxAnswers = 64 * pdext.PackSize
+const maxAnswers = 64 * protocol.PackSize
 
-func (n *node) answerCorroborationRequests(requests []pdext.CorroborationRequest) {
+func (n *node) answerCorroborationRequests(requests []protocol.CorroborationRequest) {
 	for _, q := range requests {
 		if len(n.reports.answers) < maxAnswers {
-			answer := pdext.Answer{Number: q.Number, Verdict: n.verdictOn(&q.Range)}
-			if answer.Verdict == pdext.Unaffected && hasLeftAlone(&q.Range, n.disk) {
-				left := pdext.Answer{Number: q.Number, Verdict: pdext.Left}
+			answer := protocol.Answer{Number: q.Number, Verdict: n.verdictOn(&q.Range)}
+			if answer.Verdict == protocol.Unaffected && hasLeftAlone(&q.Range, n.disk) {
+				left := protocol.Answer{Number: q.Number, Verdict: protocol.Left}
 				n.reports.answers = append(n.reports.answers, left)
 			}
 			n.reports.answers = append(n.reports.answers, answer)
@@ -36,27 +36,27 @@ func (set *replicaSet) holds(claimed *rangemap.Range) bool {
 	if r == nil {
 		return false
 	}
-	own := pdext.RangeOf(r.Region)
+	own := protocol.RangeOf(r.Region)
 	own.Term = r.Term
 	own.Leader = rangemap.NodeID(r.Peer(r.Leader).GetStoreId())
 	return claimed.SameRoute(&own)
 }
 
 // verdictOn compares a range that another node has reported with the replicas here.
-func (n *node) verdictOn(claimed *rangemap.Range) pdext.Verdict {
+func (n *node) verdictOn(claimed *rangemap.Range) protocol.Verdict {
 	if n.holds(claimed) {
-		return pdext.Holds
+		return protocol.Holds
 	}
 	affected := n.overlapping(claimed.Start, claimed.End)
 	if r := n.replicas[uint64(claimed.ID)]; r != nil {
 		affected = append(affected, r)
 	}
-	verdict := pdext.Unaffected
+	verdict := protocol.Unaffected
 	for _, r := range affected {
 		if uint64(claimed.ID) != r.id() && claimed.Epoch.Version < versionOf(r.Region) {
 			continue // This replica's own report will replace the claim.
 		}
-		verdict = pdext.Contradicts
+		verdict = protocol.Contradicts
 		if r.leads() {
 			n.reports.add(r) // A report shows the coordinator that this range still lives.
 		}

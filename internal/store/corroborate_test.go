@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestOnlyANodeThatWasRemovedFromARangeSaysThatItLeft(t *testing.T) {
@@ -18,15 +18,15 @@ func TestOnlyANodeThatWasRemovedFromARangeSaysThatItLeft(t *testing.T) {
 	c.shrink(key, 2)
 	c.shrink(key, 3)
 	c.await("the replicas are destroyed", c.replicasMatchRoutes)
-	question := pdext.CorroborationRequest{Range: pdext.RangeOf(c.routeTo(key).Region)}
-	for h, want := range map[*host][]pdext.Answer{
-		c.hosts[1]: {{Verdict: pdext.Left}, {Verdict: pdext.Unaffected}},
-		c.hosts[2]: {{Verdict: pdext.Left}, {Verdict: pdext.Unaffected}},
-		c.hosts[3]: {{Verdict: pdext.Unaffected}},
+	question := protocol.CorroborationRequest{Range: protocol.RangeOf(c.routeTo(key).Region)}
+	for h, want := range map[*host][]protocol.Answer{
+		c.hosts[1]: {{Verdict: protocol.Left}, {Verdict: protocol.Unaffected}},
+		c.hosts[2]: {{Verdict: protocol.Left}, {Verdict: protocol.Unaffected}},
+		c.hosts[3]: {{Verdict: protocol.Unaffected}},
 	} {
-		var got []pdext.Answer
+		var got []protocol.Answer
 		h.inspect(func(n *node) {
-			n.answerCorroborationRequests([]pdext.CorroborationRequest{question})
+			n.answerCorroborationRequests([]protocol.CorroborationRequest{question})
 			got = n.reports.answers
 			n.reports.answers = nil
 		})

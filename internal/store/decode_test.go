@@ -13,11 +13,11 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 var sampleShape = rangedesc.Descriptor{Region: &metapb.Region{
@@ -128,8 +128,8 @@ func FuzzCommandAndOffer(f *testing.F) {
 		RegionEpoch: sampleShape.Region.RegionEpoch,
 		ChangePeer:  learner,
 	}
-	pdext.SetFence(command.Header, leadership.Fence{Generation: 1, Term: 2})
-	pdext.SetCopyRate(command, 1000)
+	protocol.SetFence(command.Header, leadership.Fence{Generation: 1, Term: 2})
+	protocol.SetCopyRate(command, 1000)
 	encoded, _ := command.Marshal()
 	f.Add(encoded)
 	f.Add(wire.EncodeJSON(offer{
@@ -143,8 +143,8 @@ func FuzzCommandAndOffer(f *testing.F) {
 			checkChange(t, o.change())
 		}
 		if command.Unmarshal(data) == nil && stepOf(&command) != nil {
-			pdext.FenceOf(command.Header)
-			pdext.ExceedsCopyLimits(&command, 1, 1)
+			protocol.FenceOf(command.Header)
+			protocol.ExceedsCopyLimits(&command, 1, 1)
 			checkChange(t, stepOf(&command).change)
 		}
 	})

@@ -10,9 +10,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // listedCopies returns the inherited copies that a node's next heartbeat would list.
@@ -118,8 +118,8 @@ func TestGrantIsForOneTermOfItsRange(t *testing.T) {
 		c.hostOf(r.leader).inspect(func(n *node) {
 			replica := n.replicaAt(key)
 			takes := func(term uint64) bool {
-				pdext.SetCopyRate(&add, 1000)
-				pdext.LimitCopy(&add, 1<<40, term)
+				protocol.SetCopyRate(&add, 1000)
+				protocol.LimitCopy(&add, 1<<40, term)
 				order := c.stamp(r, add)
 				s := stepOf(order)
 				n.obey(order, s)
@@ -261,7 +261,7 @@ func TestCommandWithoutARateLetsACopyBegin(t *testing.T) {
 				r := c.routeTo(key)
 				order := at(0)(r)
 				order.XXX_unrecognized = nil
-				pdext.SetCopyRate(&order, bytesPerS)
+				protocol.SetCopyRate(&order, bytesPerS)
 				c.send(c.stamp(r, order))
 				time.Sleep(time.Second)
 				if to.count(func(*replica) bool { return true }) > 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // sentHeartbeat is a heartbeat, and what its answer is judged by.
@@ -50,7 +51,7 @@ func (s *session) heartbeat(ctx context.Context) error {
 		return err
 	}
 	answer, err := s.deliver(ctx, sent)
-	fence, fenced := pdext.FenceOf(answer.GetHeader())
+	fence, fenced := protocol.FenceOf(answer.GetHeader())
 	if fenced && fence.Generation < sent.known.Generation {
 		return fmt.Errorf(
 			"%s leads a group that has been replaced by generation %d: stop its members",
@@ -266,7 +267,7 @@ func describesAlike(a, b *metapb.Store) bool {
 }
 
 func (s *session) noteFence(ctx context.Context, header *pdpb.ResponseHeader) error {
-	fence, _ := pdext.FenceOf(header)
+	fence, _ := protocol.FenceOf(header)
 	return s.process.post(ctx, func(n *node) {
 		if n.fence.Before(fence) {
 			signal(s.heartbeatNow)
@@ -297,8 +298,8 @@ func (n *node) stats() pdext.Heartbeat {
 	stats.KeysRead = total.ReadKeys
 	stats.BytesWritten = total.WriteBytes
 	stats.KeysWritten = total.WriteKeys
-	h := pdext.Heartbeat{Stats: stats}
-	h.Node = pdext.Node{
+	h := pdext.Heartbeat{Figures: protocol.Figures{Stats: stats}}
+	h.Node = protocol.Node{
 		Latency:             n.meter.Latency(),
 		CopyBytesPerS:       n.CopyBytesPerS,
 		HighestTimestamp:    n.highestTimestamp,

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestServingListsAreSentOnlyWhenTheyChange(t *testing.T) {
@@ -22,7 +22,7 @@ func TestServingListsAreSentOnlyWhenTheyChange(t *testing.T) {
 		{2, 8, true, true},
 	} {
 		h := &sentHeartbeat{known: leadership.Fence{Generation: 1, Term: beat.term}}
-		h.Serving = &pdext.Serving{Served: []uint64{beat.served}}
+		h.Serving = &protocol.Serving{Served: []uint64{beat.served}}
 		s.omitKnownLists(h)
 		if (h.Serving != nil) != beat.hasLists || h.ServingDigest == 0 {
 			t.Errorf("heartbeat %d has the lists %v and the digest %d", i, h.Serving,

@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -44,7 +45,7 @@ type identity struct {
 	Secret        incarnation.Secret
 	// Replaces is the node that had this address before, or 0.
 	Replaces uint64 `json:",omitempty"`
-	// TakenIn is as in pdext.AddTakenIn.
+	// TakenIn is as in protocol.AddTakenIn.
 	TakenIn uint64 `json:",omitempty"`
 	// LaidOut names the layout that it began with, and HighestLaidOut is the highest ID in that.
 	LaidOut        string `json:",omitempty"`
@@ -121,7 +122,7 @@ func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk,
 		}
 	}
 	isOutdated := errors.Is(err, coord.ErrRefused) &&
-		strings.Contains(err.Error(), pdext.OutdatedID)
+		strings.Contains(err.Error(), protocol.OutdatedID)
 	if isOutdated && who.TakenIn != 0 && st.last.Run == 0 {
 		*st = start{isNew: true} // It has never run, so the next try loses nothing but the ID.
 		return err
@@ -265,7 +266,7 @@ func (s *server) bootstrap(
 		// The coordinator may have forgotten the nodes that hold the data. A new range would then
 		// serve all their keys as empty.
 		slog.Warn("a recovered or restored cluster takes no first range, so this node is empty: "+
-			pdext.FirstRangeRemedy, "node", who.Node)
+			protocol.FirstRangeRemedy, "node", who.Node)
 		who.Proposed = nil
 		return saveIdentity(d, *who)
 	}
@@ -300,11 +301,11 @@ func (c Config) describe(who identity) *metapb.Store {
 			Value: who.LaidOut,
 		})
 	}
-	pdext.SetJoin(node, pdext.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
-	pdext.AddCorroborates(node)
-	pdext.AddTakenIn(node, who.TakenIn)
+	protocol.SetJoin(node, protocol.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
+	protocol.AddCorroborates(node)
+	protocol.AddTakenIn(node, who.TakenIn)
 	if who.Retired {
-		pdext.AddRetired(node)
+		protocol.AddRetired(node)
 	}
 	return node
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // searchLocks finds the keys outside some spans whose fate is decided inside them. It reads a
@@ -45,7 +45,7 @@ func (p *process) searchLocks(ctx context.Context, s pdext.LockSearch) (*pdext.L
 // covers takes spans that are in order, and do not overlap.
 func covers(spans []pdext.Span, position []byte) bool {
 	i := sort.Search(len(spans), func(i int) bool {
-		return rangemap.BeforeEnd(position, spans[i].End)
+		return model.BeforeEnd(position, spans[i].End)
 	})
 	return i < len(spans) && bytes.Compare(spans[i].Start, position) <= 0
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // The ranges that a split cuts off, its pieces, begin with a majority only because a majority has
@@ -221,7 +221,7 @@ func hull(ranges []*metapb.Region) *pdpb.KeyRange {
 		if bytes.Compare(r.StartKey, keys.StartKey) < 0 {
 			keys.StartKey = r.StartKey
 		}
-		if len(keys.EndKey) > 0 && rangemap.BeforeEnd(keys.EndKey, r.EndKey) {
+		if len(keys.EndKey) > 0 && model.BeforeEnd(keys.EndKey, r.EndKey) {
 			keys.EndKey = r.EndKey
 		}
 	}

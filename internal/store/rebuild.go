@@ -12,10 +12,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 const (
@@ -192,7 +192,7 @@ func (n *node) descriptorsFor(
 		if err := s.Validate(); err != nil {
 			return nil, err
 		}
-		inOrder := i == 0 || !rangemap.BeforeEnd(r.Start, order.Ranges[i-1].End)
+		inOrder := i == 0 || !model.BeforeEnd(r.Start, order.Ranges[i-1].End)
 		inside := source == nil || encloses(source.Region, s.Region)
 		isOther := func(other *replica) bool { return other != source }
 		displaces := slices.ContainsFunc(n.overlapping(r.Start, r.End), isOther)

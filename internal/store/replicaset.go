@@ -6,8 +6,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tidwall/btree"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // replicaSet is a node's replicas, by ID and by key. Their key spans never overlap, because all of
@@ -82,7 +82,7 @@ func (set *replicaSet) overlapping(start, end []byte) (found []*replica) {
 		start = r.Region.StartKey
 	}
 	set.byStart.Ascend(startingAt(start), func(r *replica) bool {
-		inside := rangemap.BeforeEnd(r.Region.StartKey, end)
+		inside := model.BeforeEnd(r.Region.StartKey, end)
 		if inside {
 			found = append(found, r)
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Several times a second a node must know which ranges it serves, follows, or may have been left
@@ -54,7 +54,7 @@ type ownOutlook struct{ mustAbstain, awaitsWitness bool }
 // peerOutlook is all that they take from one peer.
 type peerOutlook struct {
 	isSilent, isAwaited, mustAttest bool
-	// These say whether its last list is within pdext.QuorumWindow, and within desertedAfter.
+	// These say whether its last list is within protocol.QuorumWindow, and within desertedAfter.
 	isFollowing, hasStayed bool
 }
 
@@ -167,7 +167,7 @@ func (n *node) compareOutlooks(now time.Duration) {
 			isSilent:    n.peers.silent[node],
 			isAwaited:   n.awaits(node),
 			mustAttest:  n.diskState.NeedsAttestationFrom(node),
-			isFollowing: p.heard.at >= now-pdext.QuorumWindow,
+			isFollowing: p.heard.at >= now-protocol.QuorumWindow,
 			hasStayed:   p.heard.at >= now-desertedAfter,
 		}
 		if len(p.replicas) == 0 {

@@ -9,7 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // remove has the coordinator refuse a running node, and waits until that has exited.
@@ -37,7 +37,7 @@ func (h *host) wantRetired(id uint64) {
 		h.t.Fatalf("the directory of node %d runs as node %d", id, h.id())
 	}
 	unlock := h.locked()
-	saysSo := pdext.IsRetired(h.nodes[id])
+	saysSo := protocol.IsRetired(h.nodes[id])
 	unlock()
 	if !saysSo {
 		h.t.Error("the node has registered without saying that it has retired")
@@ -76,7 +76,7 @@ func TestARunningRetiredNodeSaysSoAfterAnotherRestore(t *testing.T) {
 	c.recoverCoordinator(2, grants)
 	c.await("the node says that it has retired", func() bool {
 		defer c.locked()()
-		return pdext.IsRetired(c.nodes[id])
+		return protocol.IsRetired(c.nodes[id])
 	})
 }
 
@@ -119,7 +119,7 @@ func TestADrainedNodeThatTookPartInARebuildDoesNotRetire(t *testing.T) {
 	}
 	for name, takePart := range map[string]func(*node){
 		"a ban":    func(n *node) { n.rebuilds.banned[99] = true },
-		"a muster": func(n *node) { n.rebuilds.storeMuster(pdext.Muster{1, 2, 3, 4}, n.disk) },
+		"a muster": func(n *node) { n.rebuilds.storeMuster(protocol.Muster{1, 2, 3, 4}, n.disk) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newCluster(t, 4, 1).hosts[3]

@@ -7,7 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // A heartbeat shows only that a node reaches the coordinator. To tell an operator that a range is
@@ -87,7 +87,7 @@ func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
 // a node excuses their silence after a pause of its own. A node that has never echoed anything
 // needs no proof: a replica that has just started serves only once Raft has confirmed it.
 func (n *node) heardByMajority(r *replica) bool {
-	since := n.Machine.Now() - pdext.QuorumWindow
+	since := n.Machine.Now() - protocol.QuorumWindow
 	return r.canCommitWith(func(p *metapb.Peer) bool {
 		echoed, known := n.peers.echoedAt[p.StoreId]
 		return n.alive(p) && (!known || echoed >= since || r.ackedSince(p, since))
@@ -96,13 +96,13 @@ func (n *node) heardByMajority(r *replica) bool {
 
 func (n *node) isServed(r *replica, now time.Duration) bool {
 	takesRequests := r.serves() && !n.mustAbstain(r) && !r.Frozen() && !n.awaitsWitness(r)
-	return takesRequests && n.followedSince(r, now-pdext.QuorumWindow)
+	return takesRequests && n.followedSince(r, now-protocol.QuorumWindow)
 }
 
 // serving is the evidence for the next heartbeat.
-func (n *node) serving() pdext.Serving {
+func (n *node) serving() protocol.Serving {
 	now := n.Machine.Now()
-	s := pdext.Serving{
+	s := protocol.Serving{
 		WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.rebuilds.banned)),
 	}
 	s.Muster = slices.Clone(n.rebuilds.muster)

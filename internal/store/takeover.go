@@ -7,8 +7,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file is a storage node's side of a change of the coordinator's leader. The node learns of
@@ -106,7 +106,7 @@ func (n *node) takeDigest() *rangemap.Digest {
 // vouchFor describes a range that is led here, and says whether that may stand for its report. If
 // not, the range is withheld.
 func (n *node) vouchFor(r *replica) (described rangemap.Range, ok bool) {
-	described = pdext.RangeOfReport(n.report(r))
+	described = protocol.RangeOfReport(n.report(r))
 	if !n.mayReport(r) || !n.passesRecheck(r) {
 		n.confirmation.withheld[r] = true
 		return described, false

@@ -7,9 +7,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // After a restore, a recovery or a purge, a range has no route until it has a leader. A leftover
@@ -59,8 +59,8 @@ func (b *copyBudget) offeredInPlaceOf(r *replica, now tick) (offered []*metapb.R
 	start, end := widestSpan(r.Descriptor)
 	for _, refused := range b.refused {
 		region := refused.region
-		sharesKeys := rangemap.BeforeEnd(start, region.EndKey) &&
-			rangemap.BeforeEnd(region.StartKey, end)
+		sharesKeys := model.BeforeEnd(start, region.EndKey) &&
+			model.BeforeEnd(region.StartKey, end)
 		if sharesKeys && !refused.isOld(now) && succeeds(region, r.Descriptor) {
 			offered = append(offered, region)
 		}

@@ -30,11 +30,11 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // secured is a running cluster with TLS, whose storage nodes have all reported.
@@ -337,7 +337,7 @@ func testSpeakingForOthers(s secured) {
 		}
 	}
 	usurper := &metapb.Store{Id: 9000, Address: s.Stores[0].Addr}
-	pdext.SetJoin(usurper, pdext.Join{Replaces: 1})
+	protocol.SetJoin(usurper, protocol.Join{Replaces: 1})
 	newer := *first.Region
 	newer.RegionEpoch = &metapb.RegionEpoch{Version: 99, ConfVer: 99}
 

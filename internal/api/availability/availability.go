@@ -25,16 +25,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
 	// MaxEvidenceAge is the longest time from a follower's answer to its leader until we last use
 	// that answer to call the range served.
-	MaxEvidenceAge = pdext.QuorumWindow + placement.EvidenceLifetime
+	MaxEvidenceAge = protocol.QuorumWindow + placement.EvidenceLifetime
 	// usualVoters is how many voters a range can have before assessing it allocates memory.
 	usualVoters = 5
 	// probeTimeout is how long we wait for a silent node's machine to refuse a connection.

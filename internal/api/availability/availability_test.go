@@ -3,30 +3,30 @@ package availability
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Each case puts one range on some of twelve nodes, with the first as its leader. Only node 1
 // reports the range as served.
 func TestWhatIsKnownOfARange(t *testing.T) {
 	const id = 7
-	saying := func(rack int, s pdext.Serving) Node {
+	saying := func(rack int, s protocol.Serving) Node {
 		return Node{State: Up, rack: rack, Evidence: placement.Evidence{Serving: &s, Stamp: 5}}
 	}
 	nodes := Nodes{
-		1:  saying(1, pdext.Serving{Served: []uint64{id}}),
-		2:  saying(2, pdext.Serving{}),
-		3:  saying(3, pdext.Serving{}),
-		4:  saying(1, pdext.Serving{}),
-		5:  saying(2, pdext.Serving{}),
+		1:  saying(1, protocol.Serving{Served: []uint64{id}}),
+		2:  saying(2, protocol.Serving{}),
+		3:  saying(3, protocol.Serving{}),
+		4:  saying(1, protocol.Serving{}),
+		5:  saying(2, protocol.Serving{}),
 		6:  {State: planner.Silent, rack: 3},
 		7:  {State: planner.Silent, rack: 2},
 		8:  {State: planner.Silent, rack: 3, stopped: true},
-		9:  saying(3, pdext.Serving{Waiting: []uint64{id}}),
-		10: saying(3, pdext.Serving{Unheard: []uint64{2, 6, 7}}),
+		9:  saying(3, protocol.Serving{Waiting: []uint64{id}}),
+		10: saying(3, protocol.Serving{Unheard: []uint64{2, 6, 7}}),
 		11: {State: Up, Evidence: placement.Evidence{Unsupported: true}},
 	}
 	back := nodes[10]
@@ -98,7 +98,7 @@ func BenchmarkAssessARange(b *testing.B) {
 	)
 	nodes := Nodes{}
 	for id := range rangemap.NodeID(nodeCount) {
-		evidence := placement.Evidence{Serving: new(pdext.Serving)}
+		evidence := placement.Evidence{Serving: new(protocol.Serving)}
 		for r := uint64(id); r < rangeCount; r += nodeCount {
 			evidence.Served = append(evidence.Served, r)
 		}

@@ -3,9 +3,9 @@ package availability
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Each letter of a layout is a voter's zone. A ? has no zone, and a - is a dead voter in zone c.
@@ -22,7 +22,7 @@ func TestWhichZonesARangeNeeds(t *testing.T) {
 			id := rangemap.NodeID(i)
 			nodes[id] = Node{
 				State: Up, zoneName: name, zone: numbers.of(name),
-				Evidence: placement.Evidence{Serving: &pdext.Serving{Served: []uint64{7}}},
+				Evidence: placement.Evidence{Serving: &protocol.Serving{Served: []uint64{7}}},
 			}
 			r.Replicas = append(r.Replicas, rangemap.Replica{Node: id})
 			if letter == '-' {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestASlowCountDelaysNobodyAndClaimsNothingOutOfDate(t *testing.T) {
@@ -21,7 +21,7 @@ func TestASlowCountDelaysNobodyAndClaimsNothingOutOfDate(t *testing.T) {
 		)
 		up := availability.Node{
 			State: availability.Up, Replicas: 24_000,
-			Evidence: placement.Evidence{Serving: new(pdext.Serving)},
+			Evidence: placement.Evidence{Serving: new(protocol.Serving)},
 		}
 		now := situation{
 			fence: leadership.Fence{Term: 1}, ranges: ranges, nodes: availability.Nodes{1: up},
@@ -63,7 +63,7 @@ func TestANodeThatNobodyHearsPutsOnlyItsOwnRangesInDoubt(t *testing.T) {
 	snapshot := func(unheard ...uint64) availability.Nodes {
 		node := availability.Node{
 			State: availability.Up, Replicas: replicas,
-			Evidence: placement.Evidence{Serving: &pdext.Serving{Unheard: unheard}},
+			Evidence: placement.Evidence{Serving: &protocol.Serving{Unheard: unheard}},
 		}
 		return availability.Nodes{1: node, 2: node, 3: node, 4: node}
 	}

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Each node that is listed becomes a series in the metrics, and a word of every wait's command.
@@ -14,7 +14,7 @@ func TestAThiefCannotFillTheStatusWithInventedNodes(t *testing.T) {
 	const silent = 1 << 30
 	nodes := availability.Nodes{silent: {State: planner.Silent}}
 	for id := range uint64(3) {
-		lists := &pdext.Serving{WaitsFor: []uint64{silent}}
+		lists := &protocol.Serving{WaitsFor: []uint64{silent}}
 		for i := range uint64(5000) {
 			lists.WaitsFor = append(lists.WaitsFor, (id+1)<<20+2*i)
 			lists.Witnesses = append(lists.Witnesses, (id+1)<<20+2*i+1)

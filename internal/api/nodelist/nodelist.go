@@ -19,7 +19,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 // List is the leader's list at one moment. It is never modified, so all callers can share it.
 type List struct {
-	version pdext.ListVersion
+	version protocol.ListVersion
 	// stores are in order of ID. records has their encodings without the time of last heartbeat.
 	stores  []*metapb.Store
 	records map[uint64][]byte
@@ -43,7 +43,7 @@ type List struct {
 
 // step has the nodes in which the list that followed a version differs from it.
 type step struct {
-	from    pdext.ListVersion
+	from    protocol.ListVersion
 	changed []uint64
 }
 
@@ -60,7 +60,7 @@ func Next(last *List, stores []*metapb.Store) *List {
 		hash.Write(next.records[store.Id])
 	}
 	copy(next.version[:], hash.Sum(nil))
-	next.whole = slices.Clip(pdext.AppendListVersion(next.whole, next.version))
+	next.whole = slices.Clip(protocol.AppendListVersion(next.whole, next.version))
 	if last != nil {
 		next.steps = last.stepsTo(next)
 	}
@@ -99,12 +99,13 @@ func (l *List) Answer(r *pdpb.GetAllStoresRequest) *pdpb.GetAllStoresResponse {
 		stores := slices.DeleteFunc(slices.Clone(l.stores), isRemoved)
 		return &pdpb.GetAllStoresResponse{Stores: stores}
 	}
-	changed, isKnown := l.changedSince(pdext.ListVersionIn(r.XXX_unrecognized))
+	changed, isKnown := l.changedSince(protocol.ListVersionIn(r.XXX_unrecognized))
 	if !isKnown {
 		return &pdpb.GetAllStoresResponse{XXX_unrecognized: l.whole}
 	}
-	answer := &pdpb.GetAllStoresResponse{XXX_unrecognized: pdext.AppendListVersion(nil, l.version)}
-	pdext.MarkOnlyChanges(answer)
+	answer := new(pdpb.GetAllStoresResponse)
+	answer.XXX_unrecognized = protocol.AppendListVersion(nil, l.version)
+	protocol.MarkOnlyChanges(answer)
 	for _, id := range changed {
 		at, _ := slices.BinarySearchFunc(l.stores, id, compareID)
 		answer.Stores = append(answer.Stores, l.stores[at])
@@ -112,7 +113,7 @@ func (l *List) Answer(r *pdpb.GetAllStoresRequest) *pdpb.GetAllStoresResponse {
 	return answer
 }
 
-func (l *List) changedSince(known pdext.ListVersion) (changed []uint64, isKnown bool) {
+func (l *List) changedSince(known protocol.ListVersion) (changed []uint64, isKnown bool) {
 	if known == l.version {
 		return nil, true
 	}
@@ -133,19 +134,19 @@ func compareID(store *metapb.Store, id uint64) int { return cmp.Compare(store.Id
 type Copy struct {
 	// Stores is never modified. A time of last heartbeat is as of when that node was last sent.
 	Stores  []*metapb.Store
-	version pdext.ListVersion
+	version protocol.ListVersion
 }
 
 // Request asks for what the copy lacks. PD and release 0.1.1 answer with the whole list.
 func (c Copy) Request(header *pdpb.RequestHeader) *pdpb.GetAllStoresRequest {
-	known := pdext.AppendListVersion(nil, c.version)
+	known := protocol.AppendListVersion(nil, c.version)
 	return &pdpb.GetAllStoresRequest{Header: header, XXX_unrecognized: known}
 }
 
 // With returns the list that the answer to this copy's Request describes.
 func (c Copy) With(answer *pdpb.GetAllStoresResponse) Copy {
-	next := Copy{Stores: answer.Stores, version: pdext.ListVersionIn(answer.XXX_unrecognized)}
-	if !pdext.HasOnlyChanges(answer) {
+	next := Copy{Stores: answer.Stores, version: protocol.ListVersionIn(answer.XXX_unrecognized)}
+	if !protocol.HasOnlyChanges(answer) {
 		return next
 	}
 	next.Stores = slices.Clone(c.Stores)

@@ -5,9 +5,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // commandOf translates one step of a move into the message that PD sends to a range's leader.
@@ -15,23 +15,23 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 	out := &pdpb.RegionHeartbeatResponse{
 		RegionId:    uint64(c.Range),
 		RegionEpoch: &metapb.RegionEpoch{Version: c.Epoch.Version, ConfVer: c.Epoch.ConfVer},
-		TargetPeer:  pdext.PeerOf(c.LeaderReplica),
+		TargetPeer:  protocol.PeerOf(c.LeaderReplica),
 	}
-	peer := pdext.PeerOf(c.Replica)
+	peer := protocol.PeerOf(c.Replica)
 	switch c.Kind {
 	case planner.AddLearner:
 		out.ChangePeer = &pdpb.ChangePeer{
 			Peer:       peer,
 			ChangeType: eraftpb.ConfChangeType_AddLearnerNode,
 		}
-		pdext.SetCopyRate(out, uint64(c.BytesPerS))
-		pdext.LimitCopy(out, uint64(c.MaxBytes), c.Term)
+		protocol.SetCopyRate(out, uint64(c.BytesPerS))
+		protocol.LimitCopy(out, uint64(c.MaxBytes), c.Term)
 	case planner.Promote:
 		peer.Role = metapb.PeerRole_Voter
 		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddNode}
 		if c.Replaces != 0 {
 			leaves := &pdpb.ChangePeer{
-				Peer:       pdext.PeerOf(c.Replaced),
+				Peer:       protocol.PeerOf(c.Replaced),
 				ChangeType: eraftpb.ConfChangeType_RemoveNode,
 			}
 			// Promote and remove in one change, by Raft's joint consensus.
@@ -45,7 +45,7 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 	case planner.Transfer:
 		out.TransferLeader = &pdpb.TransferLeader{Peer: peer}
 	case planner.Merge:
-		out.Merge = &pdpb.Merge{Target: pdext.RegionOf(c.Target)}
+		out.Merge = &pdpb.Merge{Target: protocol.RegionOf(c.Target)}
 	case planner.Split:
 		switch {
 		case len(c.Key) > 0:

@@ -19,11 +19,11 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/meridian/internal/nonce"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -164,7 +164,7 @@ func (f *Forwarder) probe(ctx context.Context, addr string) (probeResult, error)
 	if err != nil {
 		return probeResult{}, err
 	}
-	fence, _ := pdext.FenceOf(answer.Header)
+	fence, _ := protocol.FenceOf(answer.Header)
 	return probeResult{addr: addr, fence: fence, direct: len(header.Get(hopsKey)) == 0}, nil
 }
 

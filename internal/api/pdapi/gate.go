@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file has every call but those for timestamps pass the process's work gate.
@@ -103,7 +103,7 @@ func workOf(ctx context.Context, request any) workgate.Work {
 		work.Class = workgate.Reports
 		work.Cost = reportCost + time.Duration(request.Size())*reportByteCost
 	case *pdpb.GetAllStoresRequest:
-		if pdext.ListVersionIn(request.XXX_unrecognized) == (pdext.ListVersion{}) {
+		if protocol.ListVersionIn(request.XXX_unrecognized) == (protocol.ListVersion{}) {
 			work.Cost = nodeListCost
 		}
 	case *pdpb.QueryRegionRequest:

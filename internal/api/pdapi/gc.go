@@ -5,8 +5,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // GetGCSafePoint returns the timestamp below which old versions may be collected. A storage
@@ -16,7 +16,7 @@ func (p *Placement) GetGCSafePoint(
 ) (out *pdpb.GetGCSafePointResponse, err error) {
 	out = new(pdpb.GetGCSafePointResponse)
 	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
-		report, reports := pdext.LockReportOf(r)
+		report, reports := protocol.LockReportOf(r)
 		if !reports {
 			out.SafePoint, err = l.ResolvedSafePoint(ctx)
 			return err
@@ -27,7 +27,7 @@ func (p *Placement) GetGCSafePoint(
 		}
 		clearance, err := l.ReportLocks(ctx, report)
 		if err == nil {
-			pdext.SetClearance(out, clearance)
+			protocol.SetClearance(out, clearance)
 		}
 		return err
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -74,7 +75,7 @@ func (p *Placement) receiveReports(
 		if first && !isFresh {
 			session.TellFence()
 		}
-		node, answers, err := pdext.AnswersOf(message)
+		node, answers, err := protocol.AnswersOf(message)
 		if node != 0 {
 			err = session.Answer(node, answers)
 		}
@@ -87,11 +88,11 @@ func (p *Placement) receiveReports(
 				slog.Debug("ignored a confirmation", "why", err)
 			}
 		}
-		packedBytes, isPack := pdext.PackedBytes(message)
-		_, digest, err := pdext.DigestOf(message)
+		packedBytes, isPack := protocol.PackedBytes(message)
+		_, digest, err := protocol.DigestOf(message)
 		if !isPack || digest != nil || err != nil {
 			ahead.now(func() { takeReports(l, session, message) })
-		} else if packedBytes > 0 || pdext.SerialOf(message) != 0 || pdext.HasItems(message) {
+		} else if packedBytes > 0 || protocol.SerialOf(message) != 0 || protocol.HasItems(message) {
 			// Any other field means nothing in a pack, and could take more memory than its size.
 			pack := &pdpb.RegionHeartbeatRequest{
 				Header: message.Header, XXX_unrecognized: message.XXX_unrecognized,
@@ -109,11 +110,11 @@ func takeReports(
 		return // The node makes up for it on its next stream.
 	}
 	isFresh := knewFence(l, message.Header)
-	node, digest, err := pdext.DigestOf(message)
+	node, digest, err := protocol.DigestOf(message)
 	// A digest counts only if the node made it after storing this leader's fence (promise P5).
-	known, _ := pdext.KnownFence(message.Header)
+	known, _ := protocol.KnownFence(message.Header)
 	var needsChecks bool
-	if isFresh && pdext.IsUnchecked(message.Header) {
+	if isFresh && protocol.IsUnchecked(message.Header) {
 		needsChecks = !session.TakesUnchecked()
 	}
 	mayConfirm := known == l.Fence() && !needsChecks
@@ -123,21 +124,21 @@ func takeReports(
 	if err != nil {
 		session.Reject(0, err)
 	}
-	node, items, err := pdext.ItemsOf(message)
+	node, items, err := protocol.ItemsOf(message)
 	if items != nil && mayConfirm {
 		err = session.ConfirmItems(node, items)
 	}
 	if err != nil {
 		session.Reject(0, err)
 	}
-	err = pdext.Unpack(message, func(r rangemap.Range) {
+	err = protocol.Unpack(message, func(r rangemap.Range) {
 		r.Fresh = isFresh && !needsChecks
 		session.Report(r)
 	})
 	if err != nil {
 		session.Reject(0, err)
 	}
-	if serial := pdext.SerialOf(message); serial != 0 {
+	if serial := protocol.SerialOf(message); serial != 0 {
 		session.OweReceipt(serial)
 	}
 }
@@ -171,23 +172,23 @@ func sendMessages(
 			out = commandOf(message.Command)
 		}
 		if len(message.CorroborationRequests) > 0 {
-			pdext.SetCorroborationRequests(out, message.CorroborationRequests)
+			protocol.SetCorroborationRequests(out, message.CorroborationRequests)
 		}
 		if message.Differing != nil {
-			pdext.SetDiffering(out, *message.Differing)
-			pdext.InviteItems(out)
+			protocol.SetDiffering(out, *message.Differing)
+			protocol.InviteItems(out)
 		}
 		if message.Unconfirmed != nil {
-			pdext.SetUnconfirmed(out, *message.Unconfirmed)
+			protocol.SetUnconfirmed(out, *message.Unconfirmed)
 		}
 		if message.DemandsChecks {
-			pdext.DemandChecks(out)
+			protocol.DemandChecks(out)
 		}
 		if message.Receipt != 0 {
-			pdext.SetReceipt(out, message.Receipt)
+			protocol.SetReceipt(out, message.Receipt)
 		}
 		if len(message.Wanted) > 0 {
-			pdext.SetWanted(out, message.Wanted)
+			protocol.SetWanted(out, message.Wanted)
 		}
 		out.Header = headerOf(l, message.Rejected)
 		if err := stream.Send(out); err != nil {
@@ -207,7 +208,7 @@ func (p *Placement) AskBatchSplit(
 				fmt.Errorf("%w: a split adds 1 to %d regions, not %d",
 					placement.ErrInvalid, maxSplitCount, r.SplitCount))
 		}
-		parent := pdext.RangeOf(r.Region)
+		parent := protocol.RangeOf(r.Region)
 		if err := l.MaySplit(trust.CallerFrom(ctx), parent); err != nil {
 			return l.Confirmed(ctx, err)
 		}
@@ -239,7 +240,7 @@ func (p *Placement) ReportBatchSplit(
 		}
 		var parts []rangemap.Range
 		for _, region := range r.Regions {
-			parts = append(parts, pdext.RangeOf(region))
+			parts = append(parts, protocol.RangeOf(region))
 		}
 		return l.LearnSplit(ctx, parts)
 	})

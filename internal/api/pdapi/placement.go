@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Placement is the part of PD's service that is about ranges and storage nodes. Only the leader
@@ -104,7 +105,7 @@ var errorTypes = []struct {
 // headerOf makes the header of an answer, with the leader's fence, and the refusal if there is one.
 func headerOf(l *placement.Leader, refusal error) *pdpb.ResponseHeader {
 	h := &pdpb.ResponseHeader{ClusterId: l.ClusterID()}
-	pdext.SetFence(h, l.Fence())
+	protocol.SetFence(h, l.Fence())
 	if refusal == nil {
 		return h
 	}
@@ -121,6 +122,6 @@ func headerOf(l *placement.Leader, refusal error) *pdpb.ResponseHeader {
 // report is fresh. A node that does not implement fences, such as TiKV, cannot show that, and its
 // reports are taken as fresh.
 func knewFence(l *placement.Leader, h *pdpb.RequestHeader) bool {
-	known, fenced := pdext.KnownFence(h)
+	known, fenced := protocol.KnownFence(h)
 	return !fenced || known == l.Fence()
 }

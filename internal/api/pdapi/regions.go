@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -93,14 +93,14 @@ type router func(context.Context, func(*placement.Routes)) error
 
 // routerFor tells a storage node from a gateway by the fence in its request.
 func routerFor(l *placement.Leader, h *pdpb.RequestHeader) router {
-	if _, isNode := pdext.KnownFence(h); isNode {
+	if _, isNode := protocol.KnownFence(h); isNode {
 		return l.RouteForNode
 	}
 	return l.Route
 }
 
 func routeOf(r rangemap.Range) *pdpb.Region {
-	route := &pdpb.Region{Region: pdext.RegionOf(r)}
+	route := &pdpb.Region{Region: protocol.RegionOf(r)}
 	for i, replica := range r.Replicas {
 		peer := route.Region.Peers[i]
 		if replica.Node == r.Leader {

@@ -26,7 +26,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/consensus/member"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // leaderWait is how long GetMembers waits for an election to end. It is within the 1 s that a stock
@@ -89,7 +89,7 @@ func (s *Server) AnnounceMembers(ctx context.Context) {
 func (s *Server) GetMembers(
 	ctx context.Context, r *pdpb.GetMembersRequest,
 ) (*pdpb.GetMembersResponse, error) {
-	if known, polls := pdext.KnownFence(r.GetHeader()); polls {
+	if known, polls := protocol.KnownFence(r.GetHeader()); polls {
 		return s.awaitLeading(ctx, known), nil
 	}
 	if steered := s.steer(ctx, r); steered != nil {
@@ -113,7 +113,7 @@ func (s *Server) GetMembers(
 	}
 	answer := MembersOf(group, s.Scheme)
 	if group.Leader != "" {
-		pdext.SetFence(answer.Header, fence)
+		protocol.SetFence(answer.Header, fence)
 	}
 	nameCluster(answer)
 	return answer, nil

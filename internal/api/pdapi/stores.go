@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // IsBootstrapped says whether the cluster has its first store and region.
@@ -40,7 +41,7 @@ func (p *Placement) Bootstrap(
 		if err != nil {
 			return err
 		}
-		return l.Bootstrap(ctx, joiner, pdext.RangeOf(r.Region))
+		return l.Bootstrap(ctx, joiner, protocol.RangeOf(r.Region))
 	})
 	return &pdpb.BootstrapResponse{Header: header}, err
 }
@@ -165,10 +166,10 @@ func storeOf(node placement.Node) *metapb.Store {
 		PhysicallyDestroyed: node.Lost,
 		LastHeartbeat:       time.Now().Add(-node.Silence).UnixNano(),
 	}
-	pdext.SetHolder(store, node.Holder)
-	pdext.SetAccountedIn(store, node.AccountedIn)
+	protocol.SetHolder(store, node.Holder)
+	protocol.SetAccountedIn(store, node.AccountedIn)
 	if node.Holding.ShutOut {
-		pdext.MarkShutOut(store)
+		protocol.MarkShutOut(store)
 	}
 	store.State, store.NodeState = StatesOf(node.NodeRecord)
 	for _, key := range slices.Sorted(maps.Keys(node.GivenLabels)) {

@@ -9,13 +9,17 @@ import (
 
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestInheritedCopiesReachThePlannerWithinBounds(t *testing.T) {
 	honest := rangemap.Copy{Range: 1, From: 2, To: 3, Bytes: 4, BytesPerS: 5}
 	absurd := rangemap.Copy{Bytes: -1, BytesPerS: math.MaxInt64}
 	request := pdext.Heartbeat{
-		Stats: new(pdpb.StoreStats), Inherited: slices.Repeat([]rangemap.Copy{honest, absurd}, 100),
+		Figures: protocol.Figures{
+			Stats:     new(pdpb.StoreStats),
+			Inherited: slices.Repeat([]rangemap.Copy{honest, absurd}, 100),
+		},
 	}.Encode(nil)
 	listed := pdext.DecodeHeartbeat(request).NodeStats().Inherited
 	if len(listed) != rangemap.MaxInherited || listed[0] != honest {

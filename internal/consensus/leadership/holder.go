@@ -88,7 +88,10 @@ func (n *Node) used() timestamp.Timestamp {
 // standingInEpoch is this member's part in the quorum checks for timestamps, under the lease.
 func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 	shown, counts := n.lease.Shown()
-	s.reply = PollReply{Cluster: n.state.Cluster, Fence: Fence{n.state.Generation, uint64(shown)}}
+	s.reply = PollReply{
+		Cluster: n.state.Cluster,
+		Fence:   Fence{Generation: n.state.Generation, Term: uint64(shown)},
+	}
 	if counts {
 		s.reply.From = n.hardState.Voter
 	}

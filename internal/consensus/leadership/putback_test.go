@@ -24,9 +24,10 @@ func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
 		"a leader of release 0.1.1":   {0, now, 0, 5, true},
 		"a follower of release 0.1.1": {now, 0, 0, 5, true},
 	} {
-		grant := PollReply{From: 1, Fence: Fence{1, 5}, Granted: true, Voters: Voters{1, 2, 3}}
+		grant := PollReply{From: 1, Fence: Fence{Generation: 1, Term: 5}, Granted: true,
+			Voters: Voters{1, 2, 3}}
 		grant.LeaderClock = c.granted
-		reply := PollReply{From: 2, Fence: Fence{1, c.term}, LeaderClock: c.heard}
+		reply := PollReply{From: 2, Fence: Fence{Generation: 1, Term: c.term}, LeaderClock: c.heard}
 		for _, order := range [][2]*PollReply{{&grant, &reply}, {&reply, &grant}} {
 			var tally QuorumTally
 			tally.Add(order[0], c.age)

@@ -1,13 +1,12 @@
 package leadership
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // This file is the quorum check, which keeps a deposed leader from handing out timestamps. A
@@ -15,12 +14,8 @@ import (
 // QuorumTally decides whether the leader's grant may be used. The package's comment says why that
 // is safe. Package quorum sends the polls, and repeats those that are lost.
 
-// Fence names one leadership, and orders it among all others: it is a fencing token. An election
-// raises Term. A recovery or a restore raises Generation, which outranks every term.
-type Fence struct {
-	Generation uint64 `json:"generation"`
-	Term       uint64 `json:"term"`
-}
+// Fence names one leadership, and orders it among all others. Storage nodes share the type.
+type Fence = model.Fence
 
 // GenerationsPerSecond makes room for a random part in a generation's number, whose other part is
 // the time. The whole stays below 2^53, which JSON carries without rounding.
@@ -29,16 +24,6 @@ const GenerationsPerSecond = 1_000_000
 // BeganBy is a time in Unix milliseconds by which a generation after the first had been planned,
 // and so by which the group before it had been found dead.
 func BeganBy(generation uint64) int64 { return int64(generation/GenerationsPerSecond+1) * 1000 }
-
-// Compare returns -1, 0 or 1.
-func (f Fence) Compare(g Fence) int {
-	return cmp.Or(cmp.Compare(f.Generation, g.Generation), cmp.Compare(f.Term, g.Term))
-}
-
-// Before says whether f belongs to an earlier leader than g.
-func (f Fence) Before(g Fence) bool { return f.Compare(g) < 0 }
-
-func (f Fence) String() string { return fmt.Sprintf("%d.%d", f.Generation, f.Term) }
 
 // Voters is a list of voter IDs, ended by a zero unless it is full. It is an array so that a
 // PollReply can be copied without an allocation.
@@ -217,7 +202,7 @@ func (n *Node) standingInTerm() (s standing) {
 	s.reply = PollReply{
 		From:    n.hardState.Voter,
 		Cluster: n.state.Cluster,
-		Fence:   Fence{n.state.Generation, n.hardState.Term},
+		Fence:   Fence{Generation: n.state.Generation, Term: n.hardState.Term},
 	}
 	if n.lastLed.fence == s.reply.Fence {
 		s.reply.LeaderClock = n.lastLed.sent

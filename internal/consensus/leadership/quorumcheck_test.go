@@ -6,7 +6,7 @@ import (
 )
 
 func TestWhoseReplyCountsInAQuorumCheck(t *testing.T) {
-	term := func(term uint64) Fence { return Fence{1, term} }
+	term := func(term uint64) Fence { return Fence{Generation: 1, Term: term} }
 	grant := PollReply{
 		From:    1,
 		Cluster: 7,
@@ -26,7 +26,8 @@ func TestWhoseReplyCountsInAQuorumCheck(t *testing.T) {
 		"a removed member":      {PollReply{From: 6, Cluster: 7, Fence: term(5)}, false},
 		"a rejoining member":    {PollReply{}, false},
 		"another cluster":       {PollReply{From: 3, Cluster: 8, Fence: term(5)}, false},
-		"another generation":    {PollReply{From: 3, Cluster: 7, Fence: Fence{2, 1}}, false},
+		"another generation": {PollReply{From: 3, Cluster: 7,
+			Fence: Fence{Generation: 2, Term: 1}}, false},
 	} {
 		var tally QuorumTally
 		tally.Add(&second, 0)

@@ -60,8 +60,9 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 	goIn := func(dir string, args ...string) error {
 		cmd := exec.CommandContext(ctx, "go", args...)
 		cmd.Dir = dir
-		// A module that gateways import is tested with the versions that its own go.mod requires.
-		if top, _, _ := strings.Cut(dir, "/"); top == "client" || top == "stockclient" {
+		// A module that users import is tested with the versions that its own go.mod requires.
+		top, _, _ := strings.Cut(dir, "/")
+		if top == "client" || top == "nodekit" || top == "stockclient" {
 			cmd.Env = append(cmd.Environ(), "GOWORK=off")
 		}
 		if output, err := cmd.CombinedOutput(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // Heat is load: a hot node is one that serves much more traffic than the mean. This file takes load
@@ -189,7 +190,7 @@ func (s *hotSpans) add(span hotSpan) {
 // latestAt returns the latest span that contains a key, or nil.
 func (s hotSpans) latestAt(key []byte) *hotSpan {
 	for i, span := range slices.Backward(s) {
-		if bytes.Compare(span.start, key) <= 0 && rangemap.BeforeEnd(key, span.end) {
+		if bytes.Compare(span.start, key) <= 0 && model.BeforeEnd(key, span.end) {
 			return &s[i]
 		}
 	}

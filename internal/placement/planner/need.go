@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // recheckAfter is how long a task is parked if only a change among the nodes is likely to help it.
@@ -110,7 +111,7 @@ func (p *Planner) hasSurplus(r *rangemap.Range, c voterCounts) bool {
 
 // straddles says whether a range goes on beyond the end of the rule under which it starts.
 func straddles(r *rangemap.Range, ruleEnd []byte) bool {
-	return len(ruleEnd) > 0 && rangemap.BeforeEnd(ruleEnd, r.End)
+	return len(ruleEnd) > 0 && model.BeforeEnd(ruleEnd, r.End)
 }
 
 // evictionNeed returns a move if a live replica is on a node that the rule excludes, or that is

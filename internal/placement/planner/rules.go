@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // This file has the placement rules. doc.go says how to add a new kind.
@@ -75,7 +76,7 @@ func (rules Rules) At(key []byte) (found Rule) {
 	for _, r := range rules {
 		if r.Name == DefaultRule {
 			found = r
-		} else if bytes.Compare(r.Start, key) <= 0 && rangemap.BeforeEnd(key, r.End) {
+		} else if bytes.Compare(r.Start, key) <= 0 && model.BeforeEnd(key, r.End) {
 			return r
 		}
 	}
@@ -104,7 +105,7 @@ func (rules Rules) Validate() error {
 		case len(r.Start) > rangemap.MaxKeyBytes || len(r.End) > rangemap.MaxKeyBytes:
 			return invalid("rule %q has a bound that is too long: keep to %d bytes",
 				r.Name, rangemap.MaxKeyBytes)
-		case !rangemap.BeforeEnd(r.Start, r.End):
+		case !model.BeforeEnd(r.Start, r.End):
 			return invalid("rule %q covers no keys: its start %q must be before its end %q",
 				r.Name, r.Start, r.End)
 		}
@@ -120,7 +121,7 @@ func (rules Rules) Validate() error {
 	for i := 1; i < len(overrides); i++ {
 		a := overrides[i-1]
 		b := overrides[i]
-		if rangemap.BeforeEnd(b.Start, a.End) {
+		if model.BeforeEnd(b.Start, a.End) {
 			return invalid("rules %q and %q overlap: narrow one, or remove it", a.Name, b.Name)
 		}
 	}
@@ -183,7 +184,7 @@ func (s ruleSet) at(key []byte) *rule {
 func (s ruleSet) span(key []byte) (_ *rule, end []byte) {
 	overrides := s[1:]
 	i := sort.Search(len(overrides), func(i int) bool {
-		return rangemap.BeforeEnd(key, overrides[i].End)
+		return model.BeforeEnd(key, overrides[i].End)
 	})
 	switch {
 	case i == len(overrides):

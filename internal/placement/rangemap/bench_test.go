@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // flood is the reports of n ranges in the order of a flood: each node's in packs, the nodes taking
@@ -27,7 +29,7 @@ func flood(n int) (encoded []byte) {
 					ID:     RangeID(1000 + 4*i),
 					Start:  key(i),
 					End:    key(i + 1),
-					Epoch:  Epoch{2, 3},
+					Epoch:  Epoch{Version: 2, ConfVer: 3},
 					Term:   6,
 					Leader: NodeID(i%nodes + 1),
 					Bytes:  96e6,
@@ -50,7 +52,7 @@ func BenchmarkFlood(b *testing.B) {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
 			reports := flood(n)
 			absorb := func(v *Map) {
-				Decode(reports, func(r Range) {
+				model.Decode(reports, func(r Range) {
 					r.Fresh = true
 					if v.Report(r) != nil {
 						b.Fatal("rejected")

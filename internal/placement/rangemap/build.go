@@ -60,7 +60,7 @@ func LayOut(runs []*SortedRun) *Part {
 			bytes.Equal(r.End, held.End)
 		overlaps := !isSame && held.ID != 0 && held.EndsAfter(r.Start)
 		switch {
-		case r.flaw() != "", overlaps && !held.Epoch.Before(r.Epoch):
+		case r.Check() != nil, overlaps && !held.Epoch.Before(r.Epoch):
 			p.leftOver = r.Append(p.leftOver)
 		case overlaps:
 			// It has been split, and would otherwise have all its descendants left over.
@@ -69,7 +69,7 @@ func LayOut(runs []*SortedRun) *Part {
 		case !isSame:
 			p.add(&held)
 			hold(r)
-		case r.newerThan(&held), r.Term == held.Term && r.SameRoute(&held):
+		case newerThan(r, &held), r.Term == held.Term && r.SameRoute(&held):
 			r.Term = max(r.Term, held.Term) // These are the rules of LearnLatest.
 			hold(r)
 		}
@@ -96,7 +96,7 @@ func (p *Part) add(r *Range) {
 		id: r.ID, start: start, end: p.keys.put(r.End), replicas: p.replicas.put(r.Replicas),
 		epoch: r.Epoch, term: r.Term, leader: r.Leader, bytes: r.Bytes,
 	}
-	p.fingerprints = append(p.fingerprints, r.fingerprint())
+	p.fingerprints = append(p.fingerprints, r.Fingerprint())
 }
 
 func (p *Part) leaveAllOver() {
@@ -181,7 +181,7 @@ func (m *Map) listOnNodes(at slotID) {
 	for i, replica := range r.Replicas {
 		m.noteID(replica.ID)
 		n := m.nodeEntry(replica.Node)
-		r.Replicas[i].nodeIndex = uint32(len(n.slots))
+		r.Replicas[i].NodeIndex = uint32(len(n.slots))
 		n.slots = append(n.slots, at)
 		n.Totals.addReplica(&r, replica, +1)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 func build(runs ...*SortedRun) (*Map, []byte) {
@@ -42,7 +44,7 @@ func TestABuiltMapEqualsOneThatLearnedTheSameRoutes(t *testing.T) {
 		built, leftOver := build(runs...)
 		m := mapOfNodes(worldNodes)
 		_, _ = m.ConfirmDigest(worldNodes, new(Digest), 0) // This gives the node buckets.
-		if !m.Adopt(built) || Decode(leftOver, m.LearnLatest) != nil || m.Adopt(New()) {
+		if !m.Adopt(built) || model.Decode(leftOver, m.LearnLatest) != nil || m.Adopt(New()) {
 			t.Fatal("exactly an empty map must adopt")
 		}
 		expectSame(t, m, learned)
@@ -65,7 +67,7 @@ func expectSame(t *rapid.T, got, want *Map) {
 	audit(t, got)
 	exported, _ := got.AppendRoutes(nil, 0, 1<<20)
 	reader := New()
-	_ = Decode(exported, reader.Learn)
+	_ = model.Decode(exported, reader.Learn)
 	for _, m := range []*Map{got, reader} {
 		if describe(all(m)...) != describe(all(want)...) {
 			t.Fatalf("got:\n%swant:\n%s", describe(all(m)...), describe(all(want)...))

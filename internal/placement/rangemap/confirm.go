@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // A new leader may command only the ranges that are fresh (P5). Having every range report again
@@ -80,19 +82,19 @@ func (m *Map) isFresh(s *slot) bool {
 // needsReview says whether a range should be passed to the planner when a digest confirms it. That
 // is so if the planner has asked for it, or if it has a replica that is not a healthy voter.
 func (m *Map) needsReview(s *slot) bool {
-	unsound := func(r Replica) bool { return r.condition() != 0 }
+	unsound := func(r Replica) bool { return r.Condition() != 0 }
 	return s.watched || slices.ContainsFunc(m.replicas.get(s.replicas), unsound)
 }
 
 // enterBucket adds a slot to its leader's bucket. The slot must be filled in, and be in no bucket.
 func (m *Map) enterBucket(at slotID) {
 	r := m.rangeAt(at)
-	m.enterBucketAs(at, r.fingerprint())
+	m.enterBucketAs(at, r.Fingerprint())
 }
 
 func (m *Map) enterBucketAs(at slotID, fingerprint uint64) {
 	s := m.slot(at)
-	s.bucket = m.firstBucket(s.leader) + bucketID(bucketOf(s.id))
+	s.bucket = m.firstBucket(s.leader) + bucketID(model.BucketOf(s.id))
 	b := m.bucket(s.bucket)
 	s.bucketIndex = uint32(len(b.slots))
 	b.slots = append(b.slots, at)
@@ -114,7 +116,7 @@ func (m *Map) leaveBucket(at slotID) {
 	b.slots = b.slots[:len(b.slots)-1]
 	m.slot(last).bucketIndex = s.bucketIndex
 	r := m.rangeAt(at)
-	b.sum -= r.fingerprint()
+	b.sum -= r.Fingerprint()
 	if m.needsReview(s) {
 		b.toReview--
 	}
@@ -140,7 +142,7 @@ func (m *Map) ConfirmDigest(
 	for i, sum := range d.Sums {
 		b := m.bucket(first + bucketID(i))
 		if b.sum != sum || !trusted {
-			differing.add(i)
+			differing.Add(i)
 		} else if int(b.fresh) < len(b.slots) {
 			m.confirmBucket(b, d)
 			m.confirmedAt = now

@@ -3,36 +3,16 @@ package rangemap
 import (
 	"bytes"
 	"fmt"
-	"slices"
 )
 
 // This file has the read-only questions with which package placement decides whether to believe a
 // report, before it lets the report change the map.
 
-// SameRoute says whether two descriptions agree in everything but size, load, health and freshness.
-// If r names no Raft term, the terms are taken to agree.
-func (r *Range) SameRoute(other *Range) bool {
-	sameReplica := func(a Replica) bool {
-		b, ok := other.On(a.Node)
-		return ok && a.ID == b.ID && a.Learner == b.Learner
-	}
-	return r.ID == other.ID && r.Epoch == other.Epoch && r.Leader == other.Leader &&
-		(r.Term == other.Term || r.Term == 0) &&
-		bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End) &&
-		len(r.Replicas) == len(other.Replicas) &&
-		!slices.ContainsFunc(r.Replicas, func(a Replica) bool { return !sameReplica(a) })
-}
-
-// Overlaps says whether two ranges have a key in common.
-func (r *Range) Overlaps(other *Range) bool {
-	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start)
-}
-
 // Displaced returns the routes that a report would replace, without changing anything. It returns
 // an error if the report is stale, or would replace more than limit routes.
 func (m *Map) Displaced(r *Range, limit int) (displaced []Range, err error) {
 	if old, known := m.Range(r.ID); known {
-		if err := r.checkAge(&old); err != nil {
+		if err := checkAge(r, &old); err != nil {
 			return nil, err
 		}
 		displaced = append(displaced, old)
@@ -80,7 +60,7 @@ func (m *Map) hasGap(start, end []byte, counts func(floor uint64) bool) bool {
 }
 
 // checkAge refuses a report that is older than the route of the same range.
-func (r *Range) checkAge(old *Range) error {
+func checkAge(r, old *Range) error {
 	if r.Epoch.Version < old.Epoch.Version || r.Epoch.ConfVer < old.Epoch.ConfVer {
 		return fmt.Errorf("%w: range %d is at epoch %v, not %v", ErrStale, r.ID, old.Epoch, r.Epoch)
 	}

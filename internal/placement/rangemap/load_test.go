@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // savedRoutes encodes ranges on 500 nodes in a random order, as a member's file has them.
@@ -19,8 +20,9 @@ func savedRoutes(count int) (pieces [][]byte) {
 	}
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
 		r := Range{
-			ID: RangeID(4*i + 1000), Start: bound(i), End: bound(i + 1), Epoch: Epoch{2, 3},
-			Term: 6, Leader: NodeID(i%500 + 1), Bytes: 96e6,
+			ID: RangeID(4*i + 1000), Start: bound(i), End: bound(i + 1),
+			Epoch: Epoch{Version: 2, ConfVer: 3},
+			Term:  6, Leader: NodeID(i%500 + 1), Bytes: 96e6,
 		}
 		for k := range 3 {
 			node := NodeID((i+k*7)%500 + 1)
@@ -59,7 +61,7 @@ func BenchmarkNewLeaders(b *testing.B) {
 			}
 		}
 	}
-	b.Run("one by one", with(Decode))
+	b.Run("one by one", with(model.Decode))
 	b.Run("prefetched", with(m.DecodeAhead))
 	b.Run("all scanned", func(b *testing.B) {
 		for b.Loop() {

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 const worldNodes = 6
@@ -26,7 +28,7 @@ func drawWorld(t *rapid.T) *world {
 	w := &world{lastID: 1}
 	w.ranges = []Range{{
 		ID:       1,
-		Epoch:    Epoch{1, 1},
+		Epoch:    Epoch{Version: 1, ConfVer: 1},
 		Term:     1,
 		Leader:   1,
 		Replicas: []Replica{{ID: 1, Node: 1}, {ID: 2, Node: 2}},
@@ -193,7 +195,7 @@ func TestMapsThatLearnFromEachOtherAgree(t *testing.T) {
 		pull := func(from int) {
 			var page []byte
 			page, cursors[from] = maps[from].AppendRoutes(nil, cursors[from], 60)
-			if err := Decode(page, maps[1-from].Learn); err != nil {
+			if err := model.Decode(page, maps[1-from].Learn); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -221,7 +223,7 @@ func simple(id RangeID, start, end string, version uint64, fresh bool) Range {
 		ID:       id,
 		Start:    []byte(start),
 		End:      []byte(end),
-		Epoch:    Epoch{version, 1},
+		Epoch:    Epoch{Version: version, ConfVer: 1},
 		Leader:   1,
 		Replicas: []Replica{{Node: 1}},
 		Fresh:    fresh,
@@ -280,8 +282,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(flood(3))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		v := mapOfNodes(worldNodes)
-		Decode(encoded, func(r Range) {
-			Decode(r.Append(nil), func(again Range) {
+		model.Decode(encoded, func(r Range) {
+			model.Decode(r.Append(nil), func(again Range) {
 				if !reflect.DeepEqual(again, r) {
 					t.Fatalf("%v came back as %v", r, again)
 				}

@@ -11,9 +11,6 @@ import (
 
 const maxNodeBytes = 1 << 60
 
-// NodeID names a storage node. Zero names none.
-type NodeID uint64
-
 // State is what the operator wants of a node.
 type State string
 
@@ -68,35 +65,6 @@ type NodeStats struct {
 	Advancing []CopyProgress `json:"-"`
 }
 
-const (
-	// MaxInherited bounds NodeStats.Inherited. A storage node runs 8 copies each way at most.
-	MaxInherited = 16
-	// MaxAdvancing bounds NodeStats.Advancing, which also has the learners that are catching up
-	// with the log after their copies.
-	MaxAdvancing = 64
-	// GrantLasts is how long a storage node copies to a learner after the last command that gave it
-	// a rate. Such commands come every 8 s, so only a failover of over 20 s pauses a copy.
-	GrantLasts = 30 * time.Second
-)
-
-// A Copy is a range's data on its way to a learner, as one of its two ends describes it.
-type Copy struct {
-	Range    RangeID
-	From, To NodeID
-	// Bytes is the size of the range when the copy began. BytesPerS is the rate that the copy may
-	// use, which only its sender knows.
-	Bytes, BytesPerS int64
-}
-
-// CopyProgress says how much of a range has been sent to its learner. The bytes are not compressed,
-// so they may come to many times the size that the range reports.
-type CopyProgress struct {
-	Range     RangeID
-	SentBytes int64
-	// Bytes is the size of the range when the copy began.
-	Bytes int64
-}
-
 // Totals sums up the ranges that the map has on one node, whether or not they are fresh.
 type Totals struct {
 	Replicas int `json:"replicas"`
@@ -119,7 +87,7 @@ type Totals struct {
 func (t *Totals) add(r *Range, times int) {
 	t.Replicas += times
 	t.Bytes += int64(times) * r.Bytes
-	t.ReplicaLoad.add(r.Load, int64(times))
+	t.ReplicaLoad.Add(r.Load, int64(times))
 	if r.Fresh {
 		t.FreshReplicas += times
 	}
@@ -137,7 +105,7 @@ func (t *Totals) addReplica(r *Range, replica Replica, times int) {
 	leads := replica.Node == r.Leader
 	if leads {
 		t.Leaders += times
-		t.LeaderLoad.add(r.Load, int64(times))
+		t.LeaderLoad.Add(r.Load, int64(times))
 	}
 	if leads && slices.ContainsFunc(r.Replicas, func(each Replica) bool { return each.Learner }) {
 		t.LedWithLearner += times

@@ -1,6 +1,10 @@
 package rangemap
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/nodekit/model"
+)
 
 // With millions of ranges, most of the time for a report goes to cache misses: for its ID, its
 // slot, its replicas, its keys and its bucket, each of which is found through an earlier one. The
@@ -87,7 +91,8 @@ func (m *Map) prefetchNewBuckets(reports []Range) (sum slotID) {
 	buckets := make([]*bucket, 0, PrefetchLen)
 	for i := range reports {
 		if n := m.nodes[reports[i].Leader]; n != nil {
-			buckets = append(buckets, &m.buckets[n.firstBucket/Buckets][bucketOf(reports[i].ID)])
+			buckets = append(buckets,
+				&m.buckets[n.firstBucket/Buckets][model.BucketOf(reports[i].ID)])
 		}
 	}
 	for _, b := range buckets {
@@ -110,7 +115,7 @@ func (m *Map) DecodeAhead(encoded []byte, visit func(Range)) error {
 		batch = batch[:0]
 		replicas = replicas[:0]
 	}
-	err := Decode(encoded, func(r Range) {
+	err := model.Decode(encoded, func(r Range) {
 		replicas = append(replicas, r.Replicas...)
 		r.Replicas = replicas[len(replicas)-len(r.Replicas):]
 		batch = append(batch, r)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // Report takes a storage node's report, or returns why it is rejected. The caller sets r.Fresh. The
@@ -15,10 +17,10 @@ func (m *Map) Report(r Range) error {
 	}
 	old, known := m.Range(r.ID)
 	if known {
-		if err := r.checkAge(&old); err != nil {
+		if err := checkAge(&r, &old); err != nil {
 			return err
 		}
-		if old.Fresh && !r.Fresh && !r.newerThan(&old) {
+		if old.Fresh && !r.Fresh && !newerThan(&r, &old) {
 			// A late report from before this term must not make a fresh range stale again.
 			return nil
 		}
@@ -51,7 +53,7 @@ func (m *Map) Learn(r Range) {
 		return
 	}
 	old, known := m.Range(r.ID)
-	superseded := known && !r.newerThan(&old)
+	superseded := known && !newerThan(&r, &old)
 	sameVersion := known && r.Epoch.Version == old.Epoch.Version
 	if (superseded && sameVersion) || r.Check() != nil {
 		return
@@ -83,7 +85,7 @@ func (m *Map) LearnLatest(r Range) {
 
 // newerThan compares two descriptions of one range: by epoch, then by Raft term, and last by
 // whether the term's leader is known.
-func (r *Range) newerThan(old *Range) bool {
+func newerThan(r, old *Range) bool {
 	if r.Epoch != old.Epoch {
 		return old.Epoch.Before(r.Epoch)
 	}
@@ -113,9 +115,9 @@ func (m *Map) put(r *Range) error {
 	})
 	rerouted := !sameNodes || s.epoch != r.Epoch || s.term != r.Term || s.leader != r.Leader
 	// changed is about the fingerprint. Most reports change only the load, which is not in it.
-	changed := rerouted || roundedSize(s.bytes) != roundedSize(r.Bytes) ||
+	changed := rerouted || model.RoundedSize(s.bytes) != model.RoundedSize(r.Bytes) ||
 		!slices.EqualFunc(stored, r.Replicas, func(a, b Replica) bool {
-			return a.ID == b.ID && a.condition() == b.condition()
+			return a.ID == b.ID && a.Condition() == b.Condition()
 		})
 
 	if len(stored) > 0 {
@@ -126,7 +128,7 @@ func (m *Map) put(r *Range) error {
 	}
 	if sameNodes {
 		for i, replica := range r.Replicas {
-			replica.nodeIndex = stored[i].nodeIndex
+			replica.NodeIndex = stored[i].NodeIndex
 			stored[i] = replica
 		}
 	} else {
@@ -258,7 +260,7 @@ func (m *Map) addToNodes(at slotID, replicas []Replica) {
 	stored := m.replicas.get(s.replicas)
 	for i := range stored {
 		n := m.nodeEntry(stored[i].Node)
-		stored[i].nodeIndex = uint32(len(n.slots))
+		stored[i].NodeIndex = uint32(len(n.slots))
 		n.slots = append(n.slots, at)
 	}
 }
@@ -271,15 +273,15 @@ func (m *Map) removeFromNodes(at slotID) {
 	}
 	for _, replica := range m.replicas.get(s.replicas) {
 		n := m.nodes[replica.Node]
-		if n.slots[replica.nodeIndex] != at {
+		if n.slots[replica.NodeIndex] != at {
 			panic("rangemap: a range is not where its node lists it")
 		}
 		last := n.slots[len(n.slots)-1]
-		n.slots[replica.nodeIndex] = last
+		n.slots[replica.NodeIndex] = last
 		n.slots = n.slots[:len(n.slots)-1]
 		moved := m.replicas.get(m.slot(last).replicas)
 		i := slices.IndexFunc(moved, func(r Replica) bool { return r.Node == n.ID })
-		moved[i].nodeIndex = replica.nodeIndex
+		moved[i].NodeIndex = replica.NodeIndex
 	}
 	m.replicas.drop(s.replicas)
 	s.replicas = span{}

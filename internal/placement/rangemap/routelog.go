@@ -2,10 +2,6 @@ package rangemap
 
 import "sort"
 
-// Stamp is a sequence number for the changes in one Map: of a range's bounds, replicas or leader,
-// or of its health or rounded size. It means nothing in another Map.
-type Stamp uint64
-
 // StampSpan is the changes after one stamp, up to and including another.
 type StampSpan struct{ After, Through Stamp }
 

@@ -6,6 +6,8 @@ import (
 	"container/heap"
 	"slices"
 	"sort"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // This file is a merge sort for encoded routes, from which Build makes a map. Runs are small enough
@@ -27,10 +29,10 @@ func (s span) of(b []byte) []byte { return b[s.at : s.at+s.len] }
 // SortRoutes copies a sequence of encoded routes, of under 4 GiB, into a run.
 func SortRoutes(encoded []byte) (*SortedRun, error) {
 	var routes []encodedRoute
-	d := decoder{rest: encoded}
+	d := model.Decoder{Rest: encoded}
 	var at uint32
-	err := d.each(func(r Range) {
-		end := uint32(len(encoded) - len(d.rest))
+	err := d.Each(func(r Range) {
+		end := uint32(len(encoded) - len(d.Rest))
 		start := span{uint32(cap(encoded) - cap(r.Start)), uint32(len(r.Start))}
 		routes = append(routes, encodedRoute{span{at, end - at}, start})
 		at = end
@@ -90,8 +92,8 @@ func mergeRuns(runs []*SortedRun, visit func(*Range)) {
 	var r Range
 	for len(left) > 0 {
 		run := left[0]
-		d := decoder{rest: run.routes[0].whole.of(run.encoded)}
-		_ = d.next(&r, &replicas) // SortRoutes has decoded it before.
+		d := model.Decoder{Rest: run.routes[0].whole.of(run.encoded)}
+		_ = d.Next(&r, &replicas) // SortRoutes has decoded it before.
 		visit(&r)
 		run.routes = run.routes[1:]
 		if len(run.routes) == 0 {

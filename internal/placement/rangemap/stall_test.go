@@ -20,7 +20,7 @@ func TestAFloodGrowsNothingInOneLargeStep(t *testing.T) {
 	for i := range uint64(ranges) {
 		r := Range{
 			ID:     RangeID(i + 1),
-			Epoch:  Epoch{2, 1},
+			Epoch:  Epoch{Version: 2, ConfVer: 1},
 			Leader: NodeID(i%100 + 1),
 			Fresh:  true,
 			Start:  binary.BigEndian.AppendUint64(nil, i),

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // leafLen is the most tiles that a leaf has. It is a variable so that tests can make leaves split
@@ -91,7 +93,7 @@ func (t *tiling) previous(p position) (position, bool) {
 // nextBefore is next, but only to a tile that begins before end.
 func (t *tiling) nextBefore(p position, end []byte) (position, bool) {
 	p, ok := t.next(p)
-	return p, ok && BeforeEnd(t.key(p), end)
+	return p, ok && model.BeforeEnd(t.key(p), end)
 }
 
 // vacate turns a range's tile into a gap.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"slices"
+
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // A range that has been evicted still proves two things: its keys have reached its version, and its
@@ -44,7 +46,7 @@ func (m *Map) isNeeded(t *tombstone) bool {
 
 // learnTombstone evicts every route that is older than r, and keeps such routes out from now on.
 func (m *Map) learnTombstone(r *Range) {
-	if r.ID == 0 || !BeforeEnd(r.Start, r.End) {
+	if r.ID == 0 || !model.BeforeEnd(r.Start, r.End) {
 		return
 	}
 	if stored, ok := m.Range(r.ID); ok && stored.Epoch.Before(r.Epoch) {

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // wideScene has lost nodes 1 and 2, and with them the majority of every other range. Each range has
@@ -71,7 +72,7 @@ func (s *wideScene) Sweep(start, end []byte, visit func(*rangemap.Range) bool) {
 	i, _ := slices.BinarySearchFunc(s.routes, start, func(r rangemap.Range, start []byte) int {
 		return slices.Compare(r.Start, start)
 	})
-	for i < len(s.routes) && rangemap.BeforeEnd(s.routes[i].Start, end) && visit(&s.routes[i]) {
+	for i < len(s.routes) && model.BeforeEnd(s.routes[i].Start, end) && visit(&s.routes[i]) {
 		i++
 	}
 }

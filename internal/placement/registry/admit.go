@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Joiner is a storage node that registers.
@@ -29,18 +30,18 @@ type Joiner struct {
 	Corroborates, Retired bool
 	// MaxFormatLevel is the newest format level that the process reads.
 	MaxFormatLevel int
-	// TakenIn is as in pdext.AddTakenIn.
+	// TakenIn is as in protocol.AddTakenIn.
 	TakenIn uint64
-	pdext.Join
+	protocol.Join
 }
 
 // JoinerOf reads a node's description. The caller adds what else a registration says.
 func JoinerOf(caller trust.Caller, store *metapb.Store) (Joiner, error) {
 	j := Joiner{
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
-		Caller: caller, Join: pdext.JoinOf(store),
-		Corroborates: pdext.Corroborates(store), TakenIn: pdext.TakenIn(store),
-		Retired: pdext.IsRetired(store),
+		Caller: caller, Join: protocol.JoinOf(store),
+		Corroborates: protocol.Corroborates(store), TakenIn: protocol.TakenIn(store),
+		Retired: protocol.IsRetired(store),
 		OtherAddrs: OtherAddrs{
 			Status: store.GetStatusAddress(), Peer: store.GetPeerAddress(),
 		},

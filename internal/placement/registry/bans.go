@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // UnknownBelowKey holds the ballot of the last rebuild.
@@ -93,7 +93,7 @@ func (t *Table) findAccusers(
 }
 
 // testimony is what a node has said of rebuilds: to this leader, or else to the last recovery.
-func (e *Node) testimony() (bans []uint64, muster pdext.Muster) {
+func (e *Node) testimony() (bans []uint64, muster protocol.Muster) {
 	lists := e.Lists
 	if lists == nil {
 		return e.Record.ForgottenBans, e.Record.Muster
@@ -139,7 +139,7 @@ func (t *Table) CheckIDIsCurrent(j Joiner) error {
 	below, err := t.UnknownBelow()
 	if t.Nodes[j.ID] == nil && (j.ID < below || j.TakenIn < t.Generation) {
 		return fmt.Errorf("%w: node %d has yet to join, and %s after a rebuild or a recovery",
-			errRefused, j.ID, pdext.OutdatedID)
+			errRefused, j.ID, protocol.OutdatedID)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // revoker is a member whose log has only the revocation of one name, or nothing.
@@ -31,7 +32,7 @@ func TestABanShutsOutOnlyUnheardNodesAndEndsWithItsCertificate(t *testing.T) {
 		l.Nodes[id+1].Record.ID = id + 1
 	}
 	l.Nodes[1].Record.Holder = "n1"
-	l.Nodes[1].Lists = &pdext.Serving{Banned: []uint64{2, 3}}
+	l.Nodes[1].Lists = &protocol.Serving{Banned: []uint64{2, 3}}
 	l.Nodes[3].AcceptedAt = 1
 	expect := func(when string, wantShutOut rangemap.NodeID) {
 		t.Helper()
@@ -66,7 +67,7 @@ func accusing(member Log, count rangemap.NodeID) *Table {
 		node.Record.ID = id
 		if id <= count {
 			node.Record.Holder = fmt.Sprint("n", id)
-			node.Lists = &pdext.Serving{Banned: []uint64{uint64(count + 1)}}
+			node.Lists = &protocol.Serving{Banned: []uint64{uint64(count + 1)}}
 		}
 		l.Nodes[id] = node
 	}

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // KeyPrefix begins the key of each node's record.
@@ -95,7 +95,7 @@ func WithNodesGivenUp(records map[string][]byte, ids []rangemap.NodeID) map[stri
 // node has a record under that holder, and is not gone, since otherwise no revocation would undo a
 // lie.
 func WithMuster(
-	records map[string][]byte, id rangemap.NodeID, holder string, muster pdext.Muster,
+	records map[string][]byte, id rangemap.NodeID, holder string, muster protocol.Muster,
 ) (_ map[string][]byte, ok bool) {
 	var record Record
 	if !HasNode(records, id) || DecodeRecord(records, Key(id), &record) != nil ||
@@ -111,7 +111,7 @@ func WithMuster(
 
 // shutOutExcluded acts on a muster at once for the nodes that have records. The new leader would
 // hear them before it first looks at the muster, and would then spare them.
-func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, muster pdext.Muster) {
+func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, muster protocol.Muster) {
 	var loggedBallot uint64
 	_ = DecodeRecord(records, UnknownBelowKey, &loggedBallot) // If it is unreadable, musters count.
 	if muster.Ballot() <= loggedBallot {

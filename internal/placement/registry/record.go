@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -57,7 +57,7 @@ type Record struct {
 	// DisplacedIn is the generation in which an operator last gave it up.
 	DisplacedIn uint64 `json:"displaced_in,omitempty"`
 	// Muster is what the node told a restore or a recovery of its last rebuild, if it was kept.
-	Muster pdext.Muster `json:"roll,omitempty"`
+	Muster protocol.Muster `json:"roll,omitempty"`
 	// Retired says that the node has written its removal to its own disk, so that it takes no
 	// replica even if this log is restored.
 	Retired bool `json:"retired,omitempty"`

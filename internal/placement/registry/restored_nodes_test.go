@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The backup lists node 2 at the address at which node 9 has run since.
@@ -188,7 +189,7 @@ func TestABanOfANodeWithoutARecordIsSettledAndOutlastsItsWitness(t *testing.T) {
 func TestAThiefsBansOfInventedNodesDoNotSwellItsRecord(t *testing.T) {
 	l := accusing(new(revoker), 1)
 	l.Nodes[1].Record.BansPending = true
-	lists := new(pdext.Serving)
+	lists := new(protocol.Serving)
 	for id := range uint64(maxForgottenBans + 1) {
 		lists.Banned = append(lists.Banned, 100+id)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // ErrRemoved is in the chain of every refusal of a node that is lost or removed.
@@ -95,7 +96,7 @@ type Node struct {
 	Record Record
 	Seen   Highest
 	// Lists are the last that it has sent in this term. KeepsNoLists says that it never sends any.
-	Lists        *pdext.Serving
+	Lists        *protocol.Serving
 	KeepsNoLists bool
 	// DiskFormatLevel is as in its last heartbeat.
 	DiskFormatLevel uint64
@@ -105,7 +106,7 @@ type Node struct {
 	AnnouncedAt time.Duration
 	// Leftovers is from the last heartbeat that this leader has had.
 	Leftovers pdext.Leftovers
-	// NeedsOutcomesFrom is the last pdext.LockReport.NeedsFrom that this leader has had, or 0.
+	// NeedsOutcomesFrom is the last protocol.LockReport.NeedsFrom that this leader has had, or 0.
 	NeedsOutcomesFrom atomic.Uint64
 	// grantedAt is when this leader last granted the node an incarnation.
 	grantedAt time.Duration

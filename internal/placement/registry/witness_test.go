@@ -5,9 +5,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Node 1 has banned node 2, which was heard first and so is not shut out.
@@ -34,7 +34,7 @@ func TestAWitnessIsAccountedForOnlyOnceItsBansHaveTakenEffect(t *testing.T) {
 	expect("while the node that it banned is let in", 0)
 	l.Nodes[1].Lists = nil
 	expect("under a leader that has not heard it", 0)
-	l.Nodes[1].Lists = &pdext.Serving{Banned: []uint64{2}}
+	l.Nodes[1].Lists = &protocol.Serving{Banned: []uint64{2}}
 	l.Nodes[2].Record = l.Nodes[2].Record.givenUp()
 	expect("once that node is given up", 2)
 }
@@ -51,7 +51,7 @@ func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *test
 // Nodes 1 and 7 took part in a rebuild with the ballot 9. Node 2 has a record, and the rest do not.
 func TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 	l := accusing(new(revoker), 1)
-	l.Nodes[1].Lists = &pdext.Serving{Muster: pdext.Muster{1, 7, 9}}
+	l.Nodes[1].Lists = &protocol.Serving{Muster: protocol.Muster{1, 7, 9}}
 	accusers := l.findAccusers(nil, 7, 8, 9, 10)
 	if len(accusers) != 2 || accusers[2] != 1 || accusers[8] != 1 {
 		t.Errorf("the accusers are %v", accusers)
@@ -70,7 +70,7 @@ func (r rebuiltLog) Record(string) []byte { return []byte(r.ballot) }
 func TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
 	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
 		l := accusing(rebuiltLog{ballot: logged}, 1)
-		l.Nodes[1].Lists = &pdext.Serving{Muster: pdext.Muster{1, 9}}
+		l.Nodes[1].Lists = &protocol.Serving{Muster: protocol.Muster{1, 9}}
 		l.Nodes[2].Record.Addr = "a:1"
 		l.Nodes[3] = new(Node) // It was removed while it had no record.
 		if got := l.findAccusers(nil); got[2] != accuser || got[3] != 1 {
@@ -86,7 +86,7 @@ func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
 	l.Nodes[1].Record.Addr = "a:1"
 	l.Nodes[1].AcceptedAt = 1
 	l.Nodes[2].Record.HeardIn = 2
-	l.Nodes[2].Lists = &pdext.Serving{Witnesses: []uint64{3, 4}}
+	l.Nodes[2].Lists = &protocol.Serving{Witnesses: []uint64{3, 4}}
 	l.Nodes[3] = new(Node)
 	l.Nodes[3].Record.NodeRecord = rangemap.NodeRecord{ID: 3, Addr: "a:1", Lost: true}
 	l.Nodes[3].Record.Displaced = true
@@ -116,7 +116,7 @@ func TestARestoreShutsOutTheRecordedNodesThatAMusterExcludes(t *testing.T) {
 			record := Record{NodeRecord: rangemap.NodeRecord{ID: id}}
 			records[Key(id)], _ = json.Marshal(record)
 		}
-		records, _ = WithMuster(records, 1, "", pdext.Muster{1, 9})
+		records, _ = WithMuster(records, 1, "", protocol.Muster{1, 9})
 		for id, want := range map[rangemap.NodeID]rangemap.NodeID{1: 0, 2: accuser, 10: 0} {
 			var record Record
 			if DecodeRecord(records, Key(id), &record) != nil || record.BannedBy != want {

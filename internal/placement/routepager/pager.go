@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/routefeed"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // parentPatchBytes is about what a new page adds to the patches of its section and the root.
@@ -106,7 +107,7 @@ func (p *Pager) readLog(m *rangemap.Map) error {
 	}
 	p.log, p.read = m.AppendRoutes(p.log[:0], p.read, p.limits.LogBytes)
 	p.hasReadLog = p.read == m.Stamp()
-	return rangemap.Decode(p.log, p.noteChange)
+	return model.Decode(p.log, p.noteChange)
 }
 
 // noteChange takes a route or a tombstone. Most are in the log only for their size or health.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/routesync"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // runBytes is how many bytes of routes are sorted together, which is about 28,000 routes.
@@ -136,7 +137,7 @@ func (l *bulkLoader) loadRuns() error {
 	}
 	for len(leftOver) > 0 {
 		var page []byte
-		page, leftOver = rangemap.CutRoutes(leftOver, pageBytes)
+		page, leftOver = model.CutRoutes(leftOver, pageBytes)
 		if err := l.load(unfinished, page); err != nil {
 			return err
 		}

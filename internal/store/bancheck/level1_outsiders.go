@@ -6,7 +6,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file is the ban check of a node that has no notaries, as at format level 1. The next
@@ -90,8 +90,8 @@ func drawCandidates(self uint64, listed []*metapb.Store) (drawn []candidate) {
 	var others []*metapb.Store
 	for _, node := range listed {
 		if node.Id == self {
-			ownHolder = pdext.HolderOf(node)
-		} else if !pdext.IsGone(node) && !pdext.IsShutOut(node) {
+			ownHolder = protocol.HolderOf(node)
+		} else if !protocol.IsGone(node) && !protocol.IsShutOut(node) {
 			others = append(others, node)
 		}
 	}
@@ -102,7 +102,7 @@ func drawCandidates(self uint64, listed []*metapb.Store) (drawn []candidate) {
 	inRack := map[string]int{}
 	for _, node := range others {
 		c := candidate{id: node.Id, rank: inRack[rackOf(node)]}
-		if holder := pdext.HolderOf(node); holder != ownHolder {
+		if holder := protocol.HolderOf(node); holder != ownHolder {
 			c.holder = holder
 		}
 		ofHolder[c.holder]++

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // listOfNodes has the nodes 1 to count, in eight racks, each with a certificate of its own.
@@ -16,7 +16,7 @@ func listOfNodes(count uint64) (listed []*metapb.Store) {
 	for id := uint64(1); id <= count; id++ {
 		rack := &metapb.StoreLabel{Key: "rack", Value: fmt.Sprint(id % 8)}
 		listed = append(listed, &metapb.Store{Id: id, Labels: []*metapb.StoreLabel{rack}})
-		pdext.SetHolder(listed[id-1], fmt.Sprint("store", id))
+		protocol.SetHolder(listed[id-1], fmt.Sprint("store", id))
 	}
 	return listed
 }
@@ -79,7 +79,7 @@ func TestOneCertificateIsOneOutsider(t *testing.T) {
 	listed := listOfNodes(2000)
 	for _, node := range listed[honest:] {
 		*node = metapb.Store{Id: node.Id, Labels: node.Labels}
-		pdext.SetHolder(node, "thief")
+		protocol.SetHolder(node, "thief")
 	}
 	b := gateAmong(listed)
 	if passesIf(b, func(node uint64) bool { return node > honest }) {

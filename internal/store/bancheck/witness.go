@@ -6,7 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The ban check lets the coordinator and the notaries speak for a range's absent nodes, because the
@@ -69,7 +69,7 @@ func (g *Gate) EnterGeneration(generation uint64) {
 // isLetIn says whether the coordinator's list of nodes lets this one in.
 func (g *Gate) isLetIn(nodes []*metapb.Store) bool {
 	i := slices.IndexFunc(nodes, func(node *metapb.Store) bool { return node.Id == g.self })
-	return i >= 0 && !pdext.IsGone(nodes[i]) && !pdext.IsShutOut(nodes[i])
+	return i >= 0 && !protocol.IsGone(nodes[i]) && !protocol.IsShutOut(nodes[i])
 }
 
 // NoteListed takes the coordinator's list of nodes. PD keeps no account, so all that it lists is
@@ -85,7 +85,7 @@ func (g *Gate) NoteListed(nodes []*metapb.Store) {
 		return
 	}
 	for _, node := range nodes {
-		generation, says := pdext.AccountedIn(node)
+		generation, says := protocol.AccountedIn(node)
 		if !says || g.witnesses.carried[node.Id] {
 			generation = g.witnesses.generation
 		}

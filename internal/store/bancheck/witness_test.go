@@ -8,12 +8,13 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // list has the coordinator say in which generation it has accounted for node 2.
 func (r *rig) list(generation uint64) {
 	peer := &metapb.Store{Id: 2}
-	pdext.SetAccountedIn(peer, generation)
+	protocol.SetAccountedIn(peer, generation)
 	r.NoteListed([]*metapb.Store{{Id: 1}, {Id: 3}, peer})
 }
 
@@ -102,7 +103,7 @@ func TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration(t *testing.T) {
 func TestAnAccountDoesNotCountForANodeThatIsRefused(t *testing.T) {
 	for state, describe := range map[string]func(self *metapb.Store){
 		"let in":    func(*metapb.Store) {},
-		"shut out":  pdext.MarkShutOut,
+		"shut out":  protocol.MarkShutOut,
 		"given up":  func(self *metapb.Store) { self.PhysicallyDestroyed = true },
 		"forgotten": func(self *metapb.Store) { self.Id = 8 },
 	} {
@@ -113,7 +114,7 @@ func TestAnAccountDoesNotCountForANodeThatIsRefused(t *testing.T) {
 		self := &metapb.Store{Id: 1}
 		witness := &metapb.Store{Id: 2}
 		describe(self)
-		pdext.SetAccountedIn(witness, 2)
+		protocol.SetAccountedIn(witness, 2)
 		r.NoteListed([]*metapb.Store{self, witness})
 		if passes := r.passes(check, regionOf(2)); passes != (state == "let in") {
 			t.Errorf("the node is %s, and the request passes: %v", state, passes)

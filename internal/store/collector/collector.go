@@ -18,9 +18,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -55,7 +55,7 @@ type Config struct {
 	Disk         pebble.Reader
 	CheckCurrent func(context.Context) error
 	// Report calls the coordinator. Ranges.SafePoint must then be at least that of the answer.
-	Report func(context.Context, pdext.LockReport) (*pdpb.GetGCSafePointResponse, error)
+	Report func(context.Context, protocol.LockReport) (*pdpb.GetGCSafePointResponse, error)
 }
 
 // Run does both jobs until ctx ends.
@@ -72,7 +72,7 @@ type clearedPoint struct {
 	atomic.Uint64
 	// keepFrom is an mvcc.KeepFrom. It is set first.
 	keepFrom atomic.Uint64
-	// stalled is as in pdext.Clearance.
+	// stalled is as in protocol.Clearance.
 	stalled atomic.Uint64
 	moved   chan struct{}
 }

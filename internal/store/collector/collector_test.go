@@ -17,9 +17,9 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -213,7 +213,7 @@ func TestASearchBeginsAgainInANewGeneration(t *testing.T) {
 		}
 		var reports, clearAfterwards int
 		config.Report = func(
-			_ context.Context, report pdext.LockReport,
+			_ context.Context, report protocol.LockReport,
 		) (*pdpb.GetGCSafePointResponse, error) {
 			reports++
 			fence := leadership.Fence{Generation: 1, Term: 1}
@@ -224,8 +224,8 @@ func TestASearchBeginsAgainInANewGeneration(t *testing.T) {
 				clearAfterwards += len(report.Clear)
 			}
 			answer := &pdpb.GetGCSafePointResponse{Header: new(pdpb.ResponseHeader)}
-			pdext.SetFence(answer.Header, fence)
-			pdext.SetClearance(answer, pdext.Clearance{Searching: safePoint})
+			protocol.SetFence(answer.Header, fence)
+			protocol.SetClearance(answer, protocol.Clearance{Searching: safePoint})
 			return answer, nil
 		}
 		c := &lockSearch{Config: config, cleared: new(clearedPoint)}
@@ -269,15 +269,15 @@ func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
 		return led, nil
 	}
 	var clear int
-	var named pdext.OldLock
+	var named protocol.OldLock
 	config.Report = func(
-		_ context.Context, report pdext.LockReport,
+		_ context.Context, report protocol.LockReport,
 	) (*pdpb.GetGCSafePointResponse, error) {
 		clear += len(report.Clear)
 		named = report.Oldest
 		answer := &pdpb.GetGCSafePointResponse{Header: new(pdpb.ResponseHeader)}
-		pdext.SetFence(answer.Header, leadership.Fence{Generation: 1, Term: 1})
-		pdext.SetClearance(answer, pdext.Clearance{Searching: safePoint, Resolves: true})
+		protocol.SetFence(answer.Header, leadership.Fence{Generation: 1, Term: 1})
+		protocol.SetClearance(answer, protocol.Clearance{Searching: safePoint, Resolves: true})
 		return answer, nil
 	}
 	c := &lockSearch{Config: config, cleared: new(clearedPoint)}

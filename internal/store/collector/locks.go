@@ -14,9 +14,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -35,14 +35,14 @@ type lockSearch struct {
 	// searching is that safe point, or 0, and fence names that coordinator.
 	searching uint64
 	fence     leadership.Fence
-	// resolves is as in pdext.Clearance.
+	// resolves is as in protocol.Clearance.
 	resolves bool
 	// searched is how far each range has been searched for locks below searchedFor. It outlasts a
 	// change of the coordinator's leader, which thus costs no reading.
-	searched    map[pdext.Searched]*rangeSearch
+	searched    map[protocol.Searched]*rangeSearch
 	searchedFor uint64
 	// oldest is the oldest lock that the last pass over the ranges has left.
-	oldest pdext.OldLock
+	oldest protocol.OldLock
 	own    ownLocks
 	// nextOwn is nil unless a search of the whole disk is under way, and then gets its result.
 	nextOwn chan ownLocks
@@ -114,15 +114,15 @@ func (c *lockSearch) pass(ctx context.Context) error {
 	}
 	safePoint := c.searching
 	generation := c.fence.Generation
-	var clear []pdext.Searched
-	var oldest pdext.OldLock
+	var clear []protocol.Searched
+	var oldest protocol.OldLock
 	reportAt := c.Now() + reportInterval
 	for _, r := range led {
 		id := idOf(r.Route)
 		s := c.searched[id]
 		lock := c.searchRange(ctx, s, r.Route)
 		if lock != nil && (oldest.Range == 0 || lock.LockVersion < oldest.StartTS) {
-			oldest = pdext.OldLock{Range: id.Range, StartTS: lock.LockVersion, Key: lock.Key}
+			oldest = protocol.OldLock{Range: id.Range, StartTS: lock.LockVersion, Key: lock.Key}
 		}
 		if c.oldest.Range == 0 || c.oldest.Range == id.Range {
 			c.oldest = oldest // The pass may take long, and its reports should be up to date.
@@ -130,7 +130,7 @@ func (c *lockSearch) pass(ctx context.Context) error {
 		if s.clear && s.reportedTo != c.fence {
 			clear = append(clear, id)
 		}
-		if len(clear) == pdext.MaxSearched || c.Now() >= reportAt || ctx.Err() != nil {
+		if len(clear) == protocol.MaxSearched || c.Now() >= reportAt || ctx.Err() != nil {
 			if err := c.report(ctx, clear); err != nil {
 				return err
 			}
@@ -158,7 +158,7 @@ func (c *lockSearch) ledRanges(ctx context.Context) ([]Replica, error) {
 	}
 	led = slices.DeleteFunc(led, func(r Replica) bool { return r.Route == nil })
 	slices.SortFunc(led, func(a, b Replica) int { return bytes.Compare(a.Start, b.Start) })
-	kept := make(map[pdext.Searched]*rangeSearch, len(led))
+	kept := make(map[protocol.Searched]*rangeSearch, len(led))
 	for _, r := range led {
 		kept[idOf(r.Route)] = cmp.Or(c.searched[idOf(r.Route)], new(rangeSearch))
 	}
@@ -166,8 +166,8 @@ func (c *lockSearch) ledRanges(ctx context.Context) ([]Replica, error) {
 	return led, nil
 }
 
-func idOf(route kvapi.Route) pdext.Searched {
-	return pdext.Searched{Range: route.RegionId, Version: route.RegionEpoch.Version}
+func idOf(route kvapi.Route) protocol.Searched {
+	return protocol.Searched{Range: route.RegionId, Version: route.RegionEpoch.Version}
 }
 
 // searchRange goes on with the search of one range, and returns the lock that stops it, if any.
@@ -234,21 +234,21 @@ func isSameLock(a, b *kvrpcpb.LockInfo) bool {
 }
 
 // report tells the coordinator of ranges that are clear, and takes its answer.
-func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
-	answer, err := c.Report(ctx, pdext.LockReport{
+func (c *lockSearch) report(ctx context.Context, clear []protocol.Searched) error {
+	answer, err := c.Report(ctx, protocol.LockReport{
 		Node: c.Node, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
 		NeedsFrom: c.own.needsFrom, Generation: c.fence.Generation,
 	})
 	if err != nil {
 		return err
 	}
-	fence, fenced := pdext.FenceOf(answer.Header)
+	fence, fenced := protocol.FenceOf(answer.Header)
 	if !fenced {
 		// PD makes no search. As with TiKV, whoever moves its safe point must resolve the locks.
 		c.cleared.Store(answer.SafePoint)
 		return nil
 	}
-	clearance := pdext.ClearanceOf(answer)
+	clearance := protocol.ClearanceOf(answer)
 	c.cleared.stalled.Store(clearance.Stalled)
 	c.cleared.set(clearance.Cleared, clearance.KeepFrom)
 	unmatched := map[uint64]bool{}
@@ -263,9 +263,9 @@ func (c *lockSearch) report(ctx context.Context, clear []pdext.Searched) error {
 	// A restored coordinator may issue a safe point for the second time.
 	isRestored := fence.Generation != c.fence.Generation
 	if isRestored || (clearance.Searching != 0 && clearance.Searching != c.searchedFor) {
-		c.searched = map[pdext.Searched]*rangeSearch{}
+		c.searched = map[protocol.Searched]*rangeSearch{}
 		c.searchedFor = clearance.Searching
-		c.oldest = pdext.OldLock{}
+		c.oldest = protocol.OldLock{}
 	}
 	c.searching = clearance.Searching
 	c.resolves = clearance.Resolves

@@ -13,7 +13,7 @@ import (
 // ownLocks finds which outcomes this node would need if one of its replicas survived alone. So it
 // looks at followers too, unlike the search that clears a safe point.
 type ownLocks struct {
-	// needsFrom is as in pdext.LockReport.
+	// needsFrom is as in protocol.LockReport.
 	needsFrom uint64
 	// retryAt is when to look again, after an old lock was found.
 	retryAt time.Duration

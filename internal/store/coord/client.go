@@ -30,6 +30,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -167,7 +168,7 @@ func (c *Client) adopt(answer *pdpb.GetMembersResponse, via string) (*Leader, er
 	for _, member := range answer.Members {
 		c.members = append(c.members, addrOf(member))
 	}
-	fence, _ := pdext.FenceOf(answer.Header)
+	fence, _ := protocol.FenceOf(answer.Header)
 	leader := addrOf(answer.Leader)
 	return &Leader{c, leader, answer.Header.ClusterId, pd, fence, c.members, via}, nil
 }
@@ -270,7 +271,7 @@ func (c *Leader) Header() *pdpb.RequestHeader {
 // FencedHeader is for a report or a heartbeat, which says what fence the node has stored.
 func (c *Leader) FencedHeader(known leadership.Fence) *pdpb.RequestHeader {
 	header := c.Header()
-	pdext.SetKnownFence(header, known)
+	protocol.SetKnownFence(header, known)
 	return header
 }
 
@@ -348,11 +349,11 @@ func (c *Leader) Register(
 	if err != nil {
 		return got, err
 	}
-	if _, fenced := pdext.FenceOf(answer.Header); fenced {
+	if _, fenced := protocol.FenceOf(answer.Header); fenced {
 		return pdext.DecodeRegistrationReply(answer), nil
 	}
 	// PD knows no way to reserve a layout's IDs but to hand them all out.
-	for floor := pdext.JoinOf(node).IDFloor; floor > 0; {
+	for floor := protocol.JoinOf(node).IDFloor; floor > 0; {
 		if ids, err := c.AllocIDs(ctx, 1); err != nil || ids[0] > floor {
 			return got, err
 		}
@@ -418,7 +419,7 @@ func (c *Leader) PlanSplit(
 func (c *Leader) ReportHeader(known leadership.Fence, unchecked bool) *pdpb.RequestHeader {
 	header := c.FencedHeader(known)
 	if unchecked {
-		pdext.MarkUnchecked(header)
+		protocol.MarkUnchecked(header)
 	}
 	return header
 }

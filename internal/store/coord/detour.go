@@ -9,7 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file finds the coordinator's leader, and a way to it. A node that cannot reach the leader
@@ -80,7 +80,7 @@ func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
 // always called directly.
 func (c *Client) pathTo(ctx context.Context, named leaderReply) string {
 	leader := addrOf(named.answer.Leader)
-	if _, fenced := pdext.FenceOf(named.answer.Header); !fenced || named.by == leader {
+	if _, fenced := protocol.FenceOf(named.answer.Header); !fenced || named.by == leader {
 		return leader
 	}
 	ctx, cancel := context.WithTimeout(ctx, directMargin)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // pollTimeout is longer than a member holds a poll.
@@ -89,7 +89,7 @@ func (c *Leader) pollUntilLeading(ctx context.Context, addr string) *pdpb.GetMem
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
 		answer, err := pd.GetMembers(poll, request, grpc.WaitForReady(true))
 		cancel()
-		fence, _ := pdext.FenceOf(answer.GetHeader())
+		fence, _ := protocol.FenceOf(answer.GetHeader())
 		ours := answer.GetHeader().GetClusterId() == c.Cluster
 		if err == nil && ours && c.Fence.Before(fence) && addrOf(answer.Leader) != "" {
 			return answer

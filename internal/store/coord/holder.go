@@ -6,7 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // HolderOf returns the name of the certificate that a node belongs to, or "" if the coordinator
@@ -24,11 +24,11 @@ func (c *Client) HolderOf(ctx context.Context, node uint64) (string, error) {
 		return "", err
 	}
 	c.noteHolder(answer.Store)
-	return pdext.HolderOf(answer.Store), nil
+	return protocol.HolderOf(answer.Store), nil
 }
 
 func (c *Client) noteHolder(node *metapb.Store) {
-	if holder := pdext.HolderOf(node); holder != "" {
+	if holder := protocol.HolderOf(node); holder != "" {
 		c.Holders.Store(node.Id, holder)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file is what a node's notaries need from the coordinator: the seats themselves, and the
@@ -134,7 +135,7 @@ func (s *Notaries) callLog(
 		}
 	}
 	for _, listed := range via.Nodes() {
-		if !pdext.IsGone(listed) { // Those are listed for ever.
+		if !protocol.IsGone(listed) { // Those are listed for ever.
 			nextAt += logPausePerNode
 		}
 	}

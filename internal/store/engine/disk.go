@@ -34,7 +34,7 @@ const (
 	KeyFence       = 'f' // the highest fence that a coordinator has shown
 	KeyBallot      = 'q' // the highest ballot that a rebuild has shown
 	KeyRebuildTime = 'j' // the timestamp of the last rebuild
-	KeyMuster      = 'g' // the pdext.Muster of the last rebuild, as JSON
+	KeyMuster      = 'g' // the protocol.Muster of the last rebuild, as JSON
 	KeyChain       = 'N' // the notary.Chain
 	KeyStanding    = 'S' // the notary.Standing, as JSON
 

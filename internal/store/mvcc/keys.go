@@ -15,7 +15,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // A Pebble key is dataPrefix, the encoded position, a kind, and for a rollback or a version an
@@ -61,7 +61,7 @@ func (m Watermarks) Max(other Watermarks) Watermarks {
 }
 
 func (r Range) contains(position []byte) bool {
-	return bytes.Compare(position, r.Start) >= 0 && rangemap.BeforeEnd(position, r.End)
+	return bytes.Compare(position, r.Start) >= 0 && model.BeforeEnd(position, r.End)
 }
 
 // keyAt is the transactional key that lies at position, if any can.

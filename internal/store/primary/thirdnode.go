@@ -14,9 +14,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -101,7 +101,7 @@ func (a *Asker) learnAddr(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	if listed.Store == nil || pdext.IsGone(listed.Store) {
+	if listed.Store == nil || protocol.IsGone(listed.Store) {
 		return fmt.Errorf("node %d of the primary key's range is gone", id)
 	}
 	a.Mesh.SetAddr(id, listed.Store.Address)

@@ -3,8 +3,8 @@ package reports
 import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/reportqueue"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // A node that imitates ours keeps its backlog in the queue that real nodes use, and so waits for
@@ -42,11 +42,11 @@ func (s *session) sendBacklog(now era) error {
 				s.backlog.Include(urgency)
 				reports = append(reports, report)
 			}
-			if len(reports) == pdext.PackSize {
+			if len(reports) == protocol.PackSize {
 				break
 			}
 		}
-		pack := pdext.AskForReceipt(pdext.Pack(s.header, reports), s.backlog.Seal())
+		pack := protocol.AskForReceipt(protocol.Pack(s.header, reports), s.backlog.Seal())
 		if err := s.send(pack); err != nil {
 			return err
 		}

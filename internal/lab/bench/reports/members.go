@@ -12,8 +12,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // pollPause is the pause after a long poll has failed, as in a real storage node.
@@ -83,7 +83,7 @@ func (m *members) ask(ctx context.Context, addr string, h *pdpb.RequestHeader) (
 		return leaderConn{}, errors.Join(errors.New(addr+" knows no leader"), err)
 	}
 	leader := leaderConn{group: answer.Members}
-	leader.fence, _ = pdext.FenceOf(answer.Header)
+	leader.fence, _ = protocol.FenceOf(answer.Header)
 	leader.pd, err = m.client(addrOf(answer.Leader))
 	return leader, err
 }
@@ -123,7 +123,7 @@ func (m *members) awaitSuccessor(ctx context.Context, last leaderConn, plain boo
 		last.group = nil
 	}
 	header := new(pdpb.RequestHeader)
-	pdext.SetKnownFence(header, last.fence)
+	protocol.SetKnownFence(header, last.fence)
 	found := make(chan leaderConn, len(last.group))
 	for _, member := range last.group {
 		go func() {

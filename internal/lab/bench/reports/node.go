@@ -10,9 +10,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const retryPause = 100 * time.Millisecond
@@ -45,9 +45,9 @@ func (n *node) id() uint64 { return uint64(n.index + 1) }
 
 func (n *node) describe() *metapb.Store {
 	store := n.store(n.index)
-	pdext.SetJoin(store, pdext.Join{IDFloor: n.rangeID(n.Ranges)})
+	protocol.SetJoin(store, protocol.Join{IDFloor: n.rangeID(n.Ranges)})
 	if n.process != nil {
-		pdext.AddCorroborates(store)
+		protocol.AddCorroborates(store)
 	}
 	return store
 }
@@ -132,7 +132,7 @@ func (n *node) digestOf(now era) *rangemap.Digest {
 		n.digest = new(rangemap.Digest)
 		n.digestEra = now
 		for i := range n.led(n.index, now) {
-			n.digest.Add(new(pdext.RangeOfReport(n.report(i, now))))
+			n.digest.Add(new(protocol.RangeOfReport(n.report(i, now))))
 		}
 	}
 	return n.digest
@@ -162,10 +162,10 @@ func (n *node) messages(
 			message.Header = header
 			if n.packed.Load() {
 				pack = append(pack, message)
-				if len(pack) < pdext.PackSize {
+				if len(pack) < protocol.PackSize {
 					continue
 				}
-				message = pdext.Pack(header, pack)
+				message = protocol.Pack(header, pack)
 				pack = nil
 			}
 			if !yield(message) {
@@ -173,7 +173,7 @@ func (n *node) messages(
 			}
 		}
 		if len(pack) > 0 {
-			yield(pdext.Pack(header, pack))
+			yield(protocol.Pack(header, pack))
 		}
 	}
 }

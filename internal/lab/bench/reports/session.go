@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/reportqueue"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // These periods are those of a real storage node.
@@ -75,7 +76,7 @@ func (n *node) reportTo(ctx context.Context, leader leaderConn) (err error) {
 		}
 	}
 	if fence != (leadership.Fence{}) {
-		pdext.SetKnownFence(s.header, fence)
+		protocol.SetKnownFence(s.header, fence)
 		n.packed.Store(!n.config.Plain)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -151,7 +152,9 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 		RegionCount: uint32(held),
 	}}
 	if s.process != nil {
-		h := pdext.Heartbeat{Stats: request.Stats, Node: pdext.Node{DetectsDownReplicas: true}}
+		var h pdext.Heartbeat
+		h.Stats = request.Stats
+		h.DetectsDownReplicas = true
 		s.addServing(&h)
 		s.process.addStamp(&h)
 		request = h.Encode(s.header)
@@ -163,7 +166,7 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 	} else if s.process != nil {
 		s.process.takeSeating(answer)
 	}
-	fence, _ := pdext.FenceOf(answer.GetHeader())
+	fence, _ := protocol.FenceOf(answer.GetHeader())
 	return fence, err
 }
 
@@ -180,7 +183,7 @@ func (s *session) addServing(h *pdext.Heartbeat) {
 		s.listsDigest = 0
 		s.listsSentAt = time.Now()
 	}
-	lists := &pdext.Serving{Served: s.served}
+	lists := &protocol.Serving{Served: s.served}
 	h.ServingDigest = lists.Digest()
 	if h.ServingDigest != s.listsDigest {
 		h.Serving = lists
@@ -206,21 +209,21 @@ func (s *session) receive() error {
 		if err != nil {
 			return err
 		}
-		buckets, answersDigest := pdext.DifferingOf(message)
-		switch questions := pdext.CorroborationRequestsOf(message); {
+		buckets, answersDigest := protocol.DifferingOf(message)
+		switch questions := protocol.CorroborationRequestsOf(message); {
 		case answersDigest:
 			offer(s.differing, buckets)
-		case pdext.DemandsChecks(message):
+		case protocol.DemandsChecks(message):
 			offer(s.reportAgain, struct{}{})
-		case pdext.ReceiptOf(message) != 0:
+		case protocol.ReceiptOf(message) != 0:
 			select {
 			case <-s.receipts: // The new one stands for this too.
 			default:
 			}
-			s.receipts <- pdext.ReceiptOf(message)
+			s.receipts <- protocol.ReceiptOf(message)
 		case len(questions) > 0:
 			// If this fails, so does the next Recv.
-			_ = s.send(pdext.PackAnswers(s.header, s.id(), s.corroborate(questions)))
+			_ = s.send(protocol.PackAnswers(s.header, s.id(), s.corroborate(questions)))
 		case message.Header.GetError() != nil:
 			s.noteRejected(s.indexOf(message.RegionId))
 		default:
@@ -251,12 +254,14 @@ func offer[T any](to chan<- T, value T) {
 }
 
 // corroborate says of each range that another node has reported whether it is so.
-func (s *session) corroborate(questions []pdext.CorroborationRequest) (answers []pdext.Answer) {
+func (s *session) corroborate(
+	questions []protocol.CorroborationRequest,
+) (answers []protocol.Answer) {
 	for _, q := range questions {
-		answer := pdext.Answer{Number: q.Number, Verdict: pdext.Contradicts}
-		own := pdext.RangeOfReport(s.report(s.indexOf(uint64(q.Range.ID)), s.era()))
+		answer := protocol.Answer{Number: q.Number, Verdict: protocol.Contradicts}
+		own := protocol.RangeOfReport(s.report(s.indexOf(uint64(q.Range.ID)), s.era()))
 		if q.Range.SameRoute(&own) {
-			answer.Verdict = pdext.Holds
+			answer.Verdict = protocol.Holds
 		}
 		answers = append(answers, answer)
 	}
@@ -270,14 +275,15 @@ func everyRange(int) bool { return true }
 func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err error) {
 	if s.process != nil {
 		// This names the node whose stream it is.
-		name := pdext.AskForReceipt(pdext.PackAnswers(s.header, s.id(), nil), s.backlog.Seal())
+		name := protocol.AskForReceipt(protocol.PackAnswers(s.header, s.id(), nil),
+			s.backlog.Seal())
 		if err := s.send(name); err != nil {
 			return err
 		}
 	}
 	reported := s.era()
 	if takesDigests && s.digest != nil {
-		err = s.send(pdext.PackDigest(s.header, rangemap.NodeID(s.id()), s.digestOf(reported)))
+		err = s.send(protocol.PackDigest(s.header, rangemap.NodeID(s.id()), s.digestOf(reported)))
 	} else {
 		err = s.sendFirstReports(ctx, reported)
 	}

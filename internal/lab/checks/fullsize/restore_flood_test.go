@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -81,8 +81,8 @@ func (f *fleet) session(ctx context.Context, index int) {
 	if err != nil {
 		return
 	}
-	fence, _ := pdext.FenceOf(answer.Header)
-	pdext.SetKnownFence(header, fence)
+	fence, _ := protocol.FenceOf(answer.Header)
+	protocol.SetKnownFence(header, fence)
 	stream, err := pd.RegionHeartbeat(ctx)
 	if err != nil {
 		return
@@ -94,7 +94,7 @@ func (f *fleet) session(ctx context.Context, index int) {
 	}()
 
 	var mu sync.Mutex
-	var answers []pdext.Answer
+	var answers []protocol.Answer
 	var due, later []int
 	for i := index; i < f.ranges; i += fleetNodes {
 		due = append(due, i)
@@ -104,10 +104,11 @@ func (f *fleet) session(ctx context.Context, index int) {
 		defer cancel()
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
 			mu.Lock()
-			for _, q := range pdext.CorroborationRequestsOf(message) {
+			for _, q := range protocol.CorroborationRequestsOf(message) {
 				f.asked.Add(1)
-				if len(answers) < 64*pdext.PackSize {
-					answers = append(answers, pdext.Answer{Number: q.Number, Verdict: pdext.Holds})
+				if len(answers) < 64*protocol.PackSize {
+					answers = append(answers,
+						protocol.Answer{Number: q.Number, Verdict: protocol.Holds})
 				}
 			}
 			if message.Header.GetError() != nil && message.RegionId != 0 {
@@ -121,18 +122,18 @@ func (f *fleet) session(ctx context.Context, index int) {
 			}
 		}
 	}()
-	_ = stream.Send(pdext.PackAnswers(header, node, nil))
+	_ = stream.Send(protocol.PackAnswers(header, node, nil))
 	retry := time.NewTicker(2 * time.Second)
 	defer retry.Stop()
 	for ctx.Err() == nil {
 		mu.Lock()
 		waiting := answers
-		some := due[:min(len(due), pdext.PackSize)]
+		some := due[:min(len(due), protocol.PackSize)]
 		answers = nil
 		due = due[len(some):]
 		mu.Unlock()
-		for pack := range slices.Chunk(waiting, pdext.PackSize) {
-			_ = stream.Send(pdext.PackAnswers(header, node, pack))
+		for pack := range slices.Chunk(waiting, protocol.PackSize) {
+			_ = stream.Send(protocol.PackAnswers(header, node, pack))
 		}
 		if len(some) > 0 {
 			var reports []*pdpb.RegionHeartbeatRequest
@@ -140,7 +141,7 @@ func (f *fleet) session(ctx context.Context, index int) {
 				reports = append(reports, f.report(i))
 			}
 			f.sent.Add(int64(len(reports)))
-			_ = stream.Send(pdext.Pack(header, reports))
+			_ = stream.Send(protocol.Pack(header, reports))
 			continue
 		}
 		select {

@@ -38,7 +38,7 @@ func TestAUserCanInstall(t *testing.T) {
 	})
 	t.Run("the client without tags", func(t *testing.T) { buildGateway(t, "latest") })
 
-	for _, prefix := range []string{"", "client/", "stockclient/"} {
+	for _, prefix := range []string{"", "client/", "nodekit/", "stockclient/"} {
 		run(t, public, "git", "tag", prefix+tag)
 	}
 	t.Run("by version", func(t *testing.T) {

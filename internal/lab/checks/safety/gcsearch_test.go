@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Under TLS, a lock holds back collection in another range. A gateway's word that there is no lock,
@@ -77,9 +77,9 @@ func TestTheSearchForLocksOutlastsALieARestoreAndAMerge(t *testing.T) {
 
 	_, locked, _ := s.leaderOf(position("z"))
 	lie := &pdpb.GetGCSafePointRequest{Header: s.header}
-	pdext.SetLockReport(lie, pdext.LockReport{
+	protocol.SetLockReport(lie, protocol.LockReport{
 		Node: locked.context.Peer.StoreId, SafePoint: safePoint,
-		Clear: []pdext.Searched{
+		Clear: []protocol.Searched{
 			{Range: locked.region.Id, Version: locked.region.RegionEpoch.Version},
 		},
 	})

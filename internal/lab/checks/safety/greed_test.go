@@ -12,10 +12,10 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func guest(t *testing.T, c *cluster.Cluster, role trust.Role, name string) port.Dialer {
@@ -50,7 +50,7 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 	header := guestHeader(t, c)
 	register := func(pd pdpb.PDClient, id, floor uint64) (refusal string) {
 		store := &metapb.Store{Id: id, Address: fmt.Sprintf("node%d.invalid:1", id)}
-		pdext.SetJoin(store, pdext.Join{IDFloor: floor})
+		protocol.SetJoin(store, protocol.Join{IDFloor: floor})
 		ctx := labtest.Context(t)
 		labtest.Await(t, func() error {
 			answer, err := pd.PutStore(ctx, &pdpb.PutStoreRequest{Header: header, Store: store})

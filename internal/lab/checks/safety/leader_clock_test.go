@@ -19,7 +19,7 @@ import (
 func binaryThatCanBePutBack(t *testing.T) string {
 	const quorumCheck = "internal/consensus/leadership/quorumcheck.go"
 	return mutant.Binary(t,
-		mutant.Edit{File: quorumCheck, Old: `"fmt"`, New: `"fmt"; "os"`},
+		mutant.Edit{File: quorumCheck, Old: `"slices"`, New: `"slices"; "os"`},
 		mutant.Edit{File: quorumCheck, Old: "v.LeaderClock = now", New: `v.LeaderClock = now
 			if _, err := os.Stat(os.Getenv("MERIDIAN_BOOT_DIR") + "-put-back"); err == nil {
 				v.LeaderClock = 1

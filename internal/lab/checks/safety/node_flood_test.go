@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // registerNodes registers nodes from the ID 1000 on, until it has that many or is refused. It
@@ -131,11 +132,13 @@ func TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader(t *testing.T) {
 			header := guestHeader(t, c)
 			thief := guestPD(t, guest(t, c, trust.Store, "thief"), leader)
 			list := make([]uint64, length)
-			lists := &pdext.Serving{
+			lists := &protocol.Serving{
 				Served: list, Waiting: list, WaitsFor: list, Unheard: list, Banned: list,
 			}
 			stats := pdext.Heartbeat{
-				Stats: new(pdpb.StoreStats), Serving: lists, ServingDigest: lists.Digest(),
+				Figures: protocol.Figures{
+					Stats: new(pdpb.StoreStats), Serving: lists, ServingDigest: lists.Digest(),
+				},
 			}.Encode(header).Stats
 			memory := leader.MemoryGauge()
 			before := memory()

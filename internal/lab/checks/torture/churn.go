@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/checks/wiretap"
 	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -85,7 +85,7 @@ func (s *storage) nextStep(
 			if !slices.Contains(nodesOf(ranges[i]), node) {
 				if id := s.allocID(ctx); id != 0 {
 					add := change(eraftpb.ConfChangeType_AddLearnerNode, id, node)
-					pdext.SetCopyRate(add, forgedCopyBytesPerS)
+					protocol.SetCopyRate(add, forgedCopyBytesPerS)
 					return add
 				}
 			}

@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 const (
@@ -183,7 +183,7 @@ func (l *ledger) check(
 
 func holdsKey(r *metapb.Region, key []byte) bool {
 	position := keycodec.Encode(key)
-	return bytes.Compare(position, r.StartKey) >= 0 && rangemap.BeforeEnd(position, r.EndKey)
+	return bytes.Compare(position, r.StartKey) >= 0 && model.BeforeEnd(position, r.EndKey)
 }
 
 // replica is a connection to a storage node, with the route to one replica on it.

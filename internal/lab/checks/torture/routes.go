@@ -11,8 +11,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // routeFaults attack what the members remember: the routes, and the safe point for garbage
@@ -44,7 +44,7 @@ func (r *run) watchRoutes(ctx context.Context, f *frontend, n *cluster.Node) {
 		answer, _ := f.BatchScanRegions(asking, request)
 		cancel()
 		for _, route := range answer.GetRegions() {
-			r.checkRoute(n, sent, pdext.RangeOf(route.Region))
+			r.checkRoute(n, sent, protocol.RangeOf(route.Region))
 		}
 		if len(answer.GetRegions()) > 0 {
 			r.countOperations("routes", 1)

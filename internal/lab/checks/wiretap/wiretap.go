@@ -20,10 +20,10 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Command is a step for a range's leader.
@@ -209,8 +209,8 @@ func (t *Tap) observeReport(l *nodeStream, report *pdpb.RegionHeartbeatRequest) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l.clusterID = report.Header.GetClusterId()
-	l.fence, _ = pdext.KnownFence(report.Header)
-	pdext.Unpack(report, func(r rangemap.Range) {
+	l.fence, _ = protocol.KnownFence(report.Header)
+	protocol.Unpack(report, func(r rangemap.Range) {
 		t.streams[r.Leader] = l
 		t.onReport(r)
 	})
@@ -246,7 +246,7 @@ func (t *Tap) Forge(command *Command, termsAgo uint64) {
 		return
 	}
 	command.Header = &pdpb.ResponseHeader{ClusterId: l.clusterID}
-	pdext.SetFence(command.Header, leadership.Fence{
+	protocol.SetFence(command.Header, leadership.Fence{
 		Generation: l.fence.Generation,
 		Term:       l.fence.Term - termsAgo,
 	})

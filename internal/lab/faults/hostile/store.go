@@ -10,16 +10,16 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // These attacks lie to the coordinator. The attacker's nodes hold no replica.
 
 // register makes a storage node that belongs to the attacker, and returns its ID or 0.
-func (p *Peer) register(coordinator pdpb.PDClient, addr string, join pdext.Join) uint64 {
+func (p *Peer) register(coordinator pdpb.PDClient, addr string, join protocol.Join) uint64 {
 	id, _ := coordinator.AllocID(p.ctx, &pdpb.AllocIDRequest{Header: p.header()})
 	node := &metapb.Store{Id: id.GetId(), Address: addr}
-	pdext.SetJoin(node, join)
+	protocol.SetJoin(node, join)
 	if !p.putStore(coordinator, node) {
 		return 0
 	}
@@ -31,7 +31,7 @@ func (p *Peer) register(coordinator pdpb.PDClient, addr string, join pdext.Join)
 // have failed may have taken the address.
 func (p *Peer) registerUntilAccepted(coordinator pdpb.PDClient, addr string) uint64 {
 	node := &metapb.Store{Address: addr}
-	pdext.SetJoin(node, pdext.Join{})
+	protocol.SetJoin(node, protocol.Join{})
 	for began := time.Now(); ; {
 		if node.Id == 0 {
 			id, _ := coordinator.AllocID(p.ctx, &pdpb.AllocIDRequest{Header: p.header()})
@@ -59,7 +59,7 @@ func (p *Peer) registerFalsely() string {
 		const nodes = 200
 		p.running.Go(func() {
 			for i := range nodes {
-				p.register(coordinator, deadAddr(i), pdext.Join{})
+				p.register(coordinator, deadAddr(i), protocol.Join{})
 				p.acted()
 			}
 		})
@@ -69,10 +69,10 @@ func (p *Peer) registerFalsely() string {
 		victim := oneOf(random, p.Stores...)
 		switch random.IntN(4) {
 		case 0:
-			join := pdext.Join{Replaces: oneOf(random, 0, victim.Id)}
+			join := protocol.Join{Replaces: oneOf(random, 0, victim.Id)}
 			p.register(coordinator, victim.Address, join)
 		case 1:
-			p.register(coordinator, deadAddr(random.Int()), pdext.Join{Replaces: victim.Id})
+			p.register(coordinator, deadAddr(random.Int()), protocol.Join{Replaces: victim.Id})
 		case 2:
 			p.putStore(coordinator, &metapb.Store{Id: victim.Id, Address: deadAddr(random.Int())})
 		case 3:

@@ -1,10 +1,12 @@
-package pdext
+package protocol
 
 import (
 	"encoding/binary"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // These fields turn GetGCSafePoint into the search for locks that comes before a collection.
@@ -78,9 +80,9 @@ func SetLockReport(request *pdpb.GetGCSafePointRequest, r LockReport) {
 	for _, searched := range r.Clear {
 		values = append(values, searched.Range, searched.Version)
 	}
-	extras := field(lockReportField, values...)
-	extras = append(extras, field(needsFromField, r.NeedsFrom)...)
-	extras = append(extras, field(searchGenerationField, r.Generation)...)
+	extras := tuple.Field(lockReportField, values...)
+	extras = append(extras, tuple.Field(needsFromField, r.NeedsFrom)...)
+	extras = append(extras, tuple.Field(searchGenerationField, r.Generation)...)
 	extras = protowire.AppendTag(extras, oldLockKeyField, protowire.BytesType)
 	request.XXX_unrecognized = protowire.AppendBytes(extras, shortened(r.Oldest.Key))
 }
@@ -92,7 +94,7 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 	if len(values) < fixed {
 		return r, false
 	}
-	key, _ := find(request.XXX_unrecognized, oldLockKeyField)
+	key, _ := tuple.Find(request.XXX_unrecognized, oldLockKeyField)
 	r = LockReport{
 		Node:      values[0],
 		SafePoint: values[1],
@@ -109,11 +111,13 @@ func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
 // SetClearance adds a clearance to the answer to a report.
 func SetClearance(answer *pdpb.GetGCSafePointResponse, c Clearance) {
 	values := append([]uint64{c.Cleared, c.Searching}, c.Unmatched...)
-	answer.XXX_unrecognized = field(clearanceField, values...)
-	answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(keepFromField, c.KeepFrom)...)
-	answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(stalledField, c.Stalled)...)
+	answer.XXX_unrecognized = tuple.Field(clearanceField, values...)
+	answer.XXX_unrecognized = append(answer.XXX_unrecognized,
+		tuple.Field(keepFromField, c.KeepFrom)...)
+	answer.XXX_unrecognized = append(answer.XXX_unrecognized,
+		tuple.Field(stalledField, c.Stalled)...)
 	if c.Resolves {
-		answer.XXX_unrecognized = append(answer.XXX_unrecognized, field(resolvesField, 1)...)
+		answer.XXX_unrecognized = append(answer.XXX_unrecognized, tuple.Field(resolvesField, 1)...)
 	}
 }
 
@@ -144,7 +148,7 @@ func single(unknown []byte, number protowire.Number) uint64 {
 
 // list decodes up to limit of a field's uvarints.
 func list(unknown []byte, number protowire.Number, limit int) (values []uint64) {
-	body, _ := find(unknown, number)
+	body, _ := tuple.Find(unknown, number)
 	for len(values) < limit {
 		value, size := binary.Uvarint(body)
 		if size <= 0 {

@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"encoding/binary"
@@ -9,6 +9,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 const (
@@ -86,7 +89,7 @@ func (s *Serving) Digest() uint64 {
 }
 
 func addServing(stats *pdpb.StoreStats, lists *Serving, digest uint64) {
-	extras := append(stats.XXX_unrecognized, field(servingDigestField, digest)...)
+	extras := append(stats.XXX_unrecognized, tuple.Field(servingDigestField, digest)...)
 	if lists != nil {
 		extras = protowire.AppendTag(extras, servingListsField, protowire.BytesType)
 		extras = protowire.AppendBytes(extras, lists.encode())
@@ -100,8 +103,8 @@ func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 	if stats == nil {
 		return nil, 0
 	}
-	read(stats.XXX_unrecognized, servingDigestField, &digest)
-	body, _ := find(stats.XXX_unrecognized, servingListsField)
+	tuple.Read(stats.XXX_unrecognized, servingDigestField, &digest)
+	body, _ := tuple.Find(stats.XXX_unrecognized, servingListsField)
 	lists = new(Serving)
 	for _, list := range lists.lists() {
 		count, size := binary.Uvarint(body)
@@ -127,25 +130,45 @@ func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 // SetAccountedIn adds the generation in which a node can tell nothing more of an earlier rebuild,
 // or 0. It must follow SetHolder.
 func SetAccountedIn(store *metapb.Store, generation uint64) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, field(accountedField, generation)...)
+	store.XXX_unrecognized = append(store.XXX_unrecognized,
+		tuple.Field(accountedField, generation)...)
 }
 
 // AccountedIn returns what SetAccountedIn added, or false if the coordinator keeps no such account.
 func AccountedIn(store *metapb.Store) (generation uint64, ok bool) {
-	ok = read(store.XXX_unrecognized, accountedField, &generation)
+	ok = tuple.Read(store.XXX_unrecognized, accountedField, &generation)
 	return generation, ok
 }
 
 // MarkShutOut says that the node is refused because another has banned it. It must follow
 // SetHolder.
 func MarkShutOut(store *metapb.Store) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, field(shutOutField)...)
+	store.XXX_unrecognized = append(store.XXX_unrecognized, tuple.Field(shutOutField)...)
 }
 
 // IsShutOut says whether MarkShutOut was called.
-func IsShutOut(store *metapb.Store) bool { return read(store.XXX_unrecognized, shutOutField) }
+func IsShutOut(store *metapb.Store) bool { return tuple.Read(store.XXX_unrecognized, shutOutField) }
 
 // IsGone says whether the coordinator lists a node as lost or removed.
 func IsGone(node *metapb.Store) bool {
 	return node.State == metapb.StoreState_Tombstone || node.PhysicallyDestroyed
+}
+
+// Muster lists, in order, the nodes that took part in a rebuild, and then that rebuild's ballot.
+// All other nodes with IDs below the ballot were given up, including any that nobody could name. It
+// is empty if there has been no rebuild.
+type Muster []uint64
+
+// Ballot is 0 if the muster is empty.
+func (r Muster) Ballot() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1]
+}
+
+// Excludes says whether the rebuild gave a node up.
+func (r Muster) Excludes(id model.NodeID) bool {
+	_, tookPart := slices.BinarySearch(r, uint64(id))
+	return !tookPart && uint64(id) < r.Ballot()
 }

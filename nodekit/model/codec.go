@@ -1,4 +1,4 @@
-package rangemap
+package model
 
 import (
 	"encoding/binary"
@@ -36,27 +36,28 @@ func (r *Range) Append(b []byte) []byte {
 // Decode calls visit with each range in a sequence of encoded ones. The range's slices are valid
 // only during that call.
 func Decode(encoded []byte, visit func(Range)) error {
-	return (&decoder{rest: encoded}).each(visit)
+	return (&Decoder{Rest: encoded}).Each(visit)
 }
 
 // CutRoutes divides a sequence of encoded ranges after the first that reaches limitBytes.
 func CutRoutes(encoded []byte, limitBytes int) (first, rest []byte) {
 	var replicas [MaxReplicas]Replica
 	var r Range
-	d := decoder{rest: encoded}
-	for len(d.rest) > 0 && len(encoded)-len(d.rest) < limitBytes {
-		if d.next(&r, &replicas) != nil {
+	d := Decoder{Rest: encoded}
+	for len(d.Rest) > 0 && len(encoded)-len(d.Rest) < limitBytes {
+		if d.Next(&r, &replicas) != nil {
 			return encoded, nil
 		}
 	}
-	return encoded[:len(encoded)-len(d.rest)], d.rest
+	return encoded[:len(encoded)-len(d.Rest)], d.Rest
 }
 
-func (d *decoder) each(visit func(Range)) error {
+// Each is Decode for the ranges that have yet to be read.
+func (d *Decoder) Each(visit func(Range)) error {
 	var replicas [MaxReplicas]Replica
 	var r Range
-	for len(d.rest) > 0 {
-		if err := d.next(&r, &replicas); err != nil {
+	for len(d.Rest) > 0 {
+		if err := d.Next(&r, &replicas); err != nil {
 			return err
 		}
 		visit(r)
@@ -64,8 +65,8 @@ func (d *decoder) each(visit func(Range)) error {
 	return nil
 }
 
-// next decodes one range into r, and its replicas into the array.
-func (d *decoder) next(r *Range, replicas *[MaxReplicas]Replica) error {
+// Next decodes one range into r, and its replicas into the array.
+func (d *Decoder) Next(r *Range, replicas *[MaxReplicas]Replica) error {
 	*r = Range{
 		ID:     RangeID(d.number()),
 		Epoch:  Epoch{d.number(), d.number()},
@@ -97,30 +98,31 @@ func (d *decoder) next(r *Range, replicas *[MaxReplicas]Replica) error {
 	return nil
 }
 
-// decoder reads fields until one is cut short. It then sets broken, which the caller checks once at
-// the end.
-type decoder struct {
-	rest   []byte
+// Decoder reads a sequence of encoded ranges. Once a field is cut short it sets broken, which Next
+// checks at the end of the range.
+type Decoder struct {
+	// Rest is what has yet to be read.
+	Rest   []byte
 	broken bool
 }
 
-func (d *decoder) number() uint64 {
-	n, size := binary.Uvarint(d.rest)
+func (d *Decoder) number() uint64 {
+	n, size := binary.Uvarint(d.Rest)
 	if size <= 0 {
 		d.broken = true
 		return 0
 	}
-	d.rest = d.rest[size:]
+	d.Rest = d.Rest[size:]
 	return n
 }
 
-func (d *decoder) key() (key []byte) {
+func (d *Decoder) key() (key []byte) {
 	size := d.number()
-	if size > uint64(len(d.rest)) {
+	if size > uint64(len(d.Rest)) {
 		d.broken = true
 		return nil
 	}
-	key = d.rest[:size]
-	d.rest = d.rest[size:]
+	key = d.Rest[:size]
+	d.Rest = d.Rest[size:]
 	return key
 }

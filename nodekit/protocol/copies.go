@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"encoding/binary"
@@ -6,7 +6,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 const (
@@ -18,36 +19,36 @@ const (
 // exceed it, because a recipient repeats what its sender said, and must not be refused for a lie.
 const maxCopyBytes = 1 << 44
 
-func addInheritedCopies(stats *pdpb.StoreStats, copies []rangemap.Copy) {
+func addInheritedCopies(stats *pdpb.StoreStats, copies []model.Copy) {
 	var values []uint64
 	for _, c := range copies {
 		values = append(values,
 			uint64(c.Range), uint64(c.From), uint64(c.To), uint64(c.Bytes), uint64(c.BytesPerS))
 	}
-	list := field(inheritedCopiesField, values...)
+	list := tuple.Field(inheritedCopiesField, values...)
 	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
 }
 
-// inheritedCopiesOf returns the first rangemap.MaxInherited copies that a heartbeat lists, or nil
+// inheritedCopiesOf returns the first model.MaxInherited copies that a heartbeat lists, or nil
 // if it has no list.
-func inheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
+func inheritedCopiesOf(stats *pdpb.StoreStats) (copies []model.Copy) {
 	if stats == nil {
 		return nil
 	}
-	body, found := find(stats.XXX_unrecognized, inheritedCopiesField)
+	body, found := tuple.Find(stats.XXX_unrecognized, inheritedCopiesField)
 	if found {
-		copies = []rangemap.Copy{}
+		copies = []model.Copy{}
 	}
-	for len(copies) < rangemap.MaxInherited {
+	for len(copies) < model.MaxInherited {
 		var values [5]uint64
 		body, found = cutValues(body, values[:])
 		if !found {
 			break
 		}
-		copies = append(copies, rangemap.Copy{
-			Range:     rangemap.RangeID(values[0]),
-			From:      rangemap.NodeID(values[1]),
-			To:        rangemap.NodeID(values[2]),
+		copies = append(copies, model.Copy{
+			Range:     model.RangeID(values[0]),
+			From:      model.NodeID(values[1]),
+			To:        model.NodeID(values[2]),
 			Bytes:     int64(min(values[3], maxCopyBytes)),
 			BytesPerS: int64(min(values[4], maxCopyBytes)),
 		})
@@ -55,33 +56,33 @@ func inheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 	return copies
 }
 
-func addAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) {
+func addAdvancingCopies(stats *pdpb.StoreStats, copies []model.CopyProgress) {
 	var values []uint64
 	for _, c := range copies {
 		values = append(values, uint64(c.Range), uint64(c.SentBytes), uint64(c.Bytes))
 	}
-	list := field(advancingCopiesField, values...)
+	list := tuple.Field(advancingCopiesField, values...)
 	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
 }
 
-// advancingCopiesOf returns the first rangemap.MaxAdvancing of those, or nil if there is no list.
-func advancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
+// advancingCopiesOf returns the first model.MaxAdvancing of those, or nil if there is no list.
+func advancingCopiesOf(stats *pdpb.StoreStats) []model.CopyProgress {
 	if stats == nil {
 		return nil
 	}
-	body, found := find(stats.XXX_unrecognized, advancingCopiesField)
+	body, found := tuple.Find(stats.XXX_unrecognized, advancingCopiesField)
 	if !found {
 		return nil
 	}
-	copies := []rangemap.CopyProgress{}
-	for len(copies) < rangemap.MaxAdvancing {
+	copies := []model.CopyProgress{}
+	for len(copies) < model.MaxAdvancing {
 		var values [3]uint64
 		body, found = cutValues(body, values[:])
 		if !found {
 			break
 		}
-		copies = append(copies, rangemap.CopyProgress{
-			Range:     rangemap.RangeID(values[0]),
+		copies = append(copies, model.CopyProgress{
+			Range:     model.RangeID(values[0]),
 			SentBytes: int64(min(values[1], maxCopyBytes)),
 			Bytes:     int64(min(values[2], maxCopyBytes)),
 		})

@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"fmt"
@@ -7,10 +7,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
-// These fields carry the second level of a digest. See rangemap/itemize.go.
+// These fields carry the second level of a digest. See model/itemize.go.
 const (
 	itemizingField   protowire.Number = 7408
 	itemsField       protowire.Number = 7409
@@ -20,17 +21,17 @@ const (
 
 // InviteItems must follow SetDiffering. Release 0.1.1 invites none, and so is sent none.
 func InviteItems(message *pdpb.RegionHeartbeatResponse) {
-	message.XXX_unrecognized = append(message.XXX_unrecognized, field(takesItemsField)...)
+	message.XXX_unrecognized = append(message.XXX_unrecognized, tuple.Field(takesItemsField)...)
 }
 
 // InvitesItems says whether a message was marked by InviteItems.
 func InvitesItems(message *pdpb.RegionHeartbeatResponse) bool {
-	return read(message.XXX_unrecognized, takesItemsField)
+	return tuple.Read(message.XXX_unrecognized, takesItemsField)
 }
 
 // PackItems puts a node's items in a pack that has no reports.
 func PackItems(
-	h *pdpb.RequestHeader, node rangemap.NodeID, z *rangemap.Itemized,
+	h *pdpb.RequestHeader, node model.NodeID, z *model.Itemized,
 ) *pdpb.RegionHeartbeatRequest {
 	items := make([]uint64, 0, 2*len(z.Items))
 	for _, item := range z.Items {
@@ -39,8 +40,8 @@ func PackItems(
 	message := Pack(h, nil)
 	message.XXX_unrecognized = slices.Concat(
 		message.XXX_unrecognized,
-		field(itemizingField, uint64(node)),
-		field(itemsField, items...),
+		tuple.Field(itemizingField, uint64(node)),
+		tuple.Field(itemsField, items...),
 		encodeDownSeconds(z.DownSeconds),
 	)
 	return message
@@ -48,40 +49,40 @@ func PackItems(
 
 // HasItems says whether a message is from PackItems, without decoding it.
 func HasItems(message *pdpb.RegionHeartbeatRequest) bool {
-	return read(message.XXX_unrecognized, itemizingField)
+	return tuple.Read(message.XXX_unrecognized, itemizingField)
 }
 
 // ItemsOf returns the items in a message from a node, or nil if it is not from PackItems.
-func ItemsOf(message *pdpb.RegionHeartbeatRequest) (rangemap.NodeID, *rangemap.Itemized, error) {
+func ItemsOf(message *pdpb.RegionHeartbeatRequest) (model.NodeID, *model.Itemized, error) {
 	var node uint64
-	if !read(message.XXX_unrecognized, itemizingField, &node) {
+	if !tuple.Read(message.XXX_unrecognized, itemizingField, &node) {
 		return 0, nil, nil
 	}
 	items, itemsOK := pairs(message.XXX_unrecognized, itemsField)
 	down, downOK := decodeDownSeconds(message.XXX_unrecognized)
-	if !itemsOK || !downOK || len(items) > 2*rangemap.MaxItems {
+	if !itemsOK || !downOK || len(items) > 2*model.MaxItems {
 		return 0, nil, fmt.Errorf("%w: a digest's items are cut short, or are over %d",
-			rangemap.ErrMalformed, rangemap.MaxItems)
+			model.ErrMalformed, model.MaxItems)
 	}
-	z := &rangemap.Itemized{Items: make([]rangemap.Item, len(items)/2), DownSeconds: down}
+	z := &model.Itemized{Items: make([]model.Item, len(items)/2), DownSeconds: down}
 	for i := range z.Items {
-		z.Items[i] = rangemap.Item{Range: rangemap.RangeID(items[2*i]), Fingerprint: items[2*i+1]}
+		z.Items[i] = model.Item{Range: model.RangeID(items[2*i]), Fingerprint: items[2*i+1]}
 	}
-	return rangemap.NodeID(node), z, nil
+	return model.NodeID(node), z, nil
 }
 
 // SetUnconfirmed turns a message to a node into the answer to its items.
-func SetUnconfirmed(message *pdpb.RegionHeartbeatResponse, ranges []rangemap.RangeID) {
+func SetUnconfirmed(message *pdpb.RegionHeartbeatResponse, ranges []model.RangeID) {
 	ids := make([]uint64, len(ranges))
 	for i, id := range ranges {
 		ids[i] = uint64(id)
 	}
-	message.XXX_unrecognized = field(unconfirmedField, ids...)
+	message.XXX_unrecognized = tuple.Field(unconfirmedField, ids...)
 }
 
 // UnconfirmedOf returns the ranges that a node must report, or false if the message is no answer to
 // items.
 func UnconfirmedOf(message *pdpb.RegionHeartbeatResponse) (ids []uint64, ok bool) {
-	body, ok := find(message.XXX_unrecognized, unconfirmedField)
-	return uvarints(body), ok
+	body, ok := tuple.Find(message.XXX_unrecognized, unconfirmedField)
+	return tuple.Uvarints(body), ok
 }

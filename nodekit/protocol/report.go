@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"math"
@@ -7,7 +7,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // PackSize is how many reports a node should put in one pack.
@@ -30,15 +31,15 @@ func Pack(
 
 // PackedBytes is the size of the reports in a pack. It is 0 in one that carries something else.
 func PackedBytes(message *pdpb.RegionHeartbeatRequest) (bytes int, isPack bool) {
-	body, isPack := find(message.XXX_unrecognized, packField)
+	body, isPack := tuple.Find(message.XXX_unrecognized, packField)
 	return len(body), isPack
 }
 
 // Unpack calls visit for each report in a message, packed or plain. The range's slices are valid
 // only during that call.
-func Unpack(message *pdpb.RegionHeartbeatRequest, visit func(rangemap.Range)) error {
-	if body, ok := find(message.XXX_unrecognized, packField); ok {
-		return rangemap.Decode(body, visit)
+func Unpack(message *pdpb.RegionHeartbeatRequest, visit func(model.Range)) error {
+	if body, ok := tuple.Find(message.XXX_unrecognized, packField); ok {
+		return model.Decode(body, visit)
 	}
 	visit(RangeOfReport(message))
 	return nil
@@ -46,10 +47,10 @@ func Unpack(message *pdpb.RegionHeartbeatRequest, visit func(rangemap.Range)) er
 
 // RangeOfReport reads a plain report. PD's traffic figures are totals over the report's interval,
 // and are converted to rates per second.
-func RangeOfReport(report *pdpb.RegionHeartbeatRequest) rangemap.Range {
+func RangeOfReport(report *pdpb.RegionHeartbeatRequest) model.Range {
 	r := RangeOf(report.Region)
 	r.Term = report.Term
-	r.Leader = rangemap.NodeID(report.Leader.GetStoreId())
+	r.Leader = model.NodeID(report.Leader.GetStoreId())
 	r.Bytes = int64(min(report.ApproximateSize, math.MaxInt64))
 	seconds := uint64(1)
 	from := report.Interval.GetStartTimestamp()
@@ -58,11 +59,11 @@ func RangeOfReport(report *pdpb.RegionHeartbeatRequest) rangemap.Range {
 		seconds = to - from
 	}
 	rate := func(total uint64) int64 { return int64(min(total/seconds, math.MaxInt64)) }
-	r.Load = rangemap.Load{
+	r.Load = model.Load{
 		ReadBytes: rate(report.BytesRead), WriteBytes: rate(report.BytesWritten),
 		ReadKeys: rate(report.KeysRead), WriteKeys: rate(report.KeysWritten),
 	}
-	for i := range r.Replicas[:min(len(r.Replicas), rangemap.MaxReplicas)] {
+	for i := range r.Replicas[:min(len(r.Replicas), model.MaxReplicas)] {
 		replica := &r.Replicas[i]
 		for _, down := range report.DownPeers {
 			if down.GetPeer().GetId() == replica.ID {
@@ -77,17 +78,17 @@ func RangeOfReport(report *pdpb.RegionHeartbeatRequest) rangemap.Range {
 }
 
 // RangeOf translates PD's description of a range.
-func RangeOf(region *metapb.Region) rangemap.Range {
+func RangeOf(region *metapb.Region) model.Range {
 	epoch := region.GetRegionEpoch()
-	r := rangemap.Range{
-		ID: rangemap.RangeID(region.GetId()), Start: region.GetStartKey(), End: region.GetEndKey(),
-		Epoch:    rangemap.Epoch{Version: epoch.GetVersion(), ConfVer: epoch.GetConfVer()},
-		Replicas: make([]rangemap.Replica, len(region.GetPeers())),
+	r := model.Range{
+		ID: model.RangeID(region.GetId()), Start: region.GetStartKey(), End: region.GetEndKey(),
+		Epoch:    model.Epoch{Version: epoch.GetVersion(), ConfVer: epoch.GetConfVer()},
+		Replicas: make([]model.Replica, len(region.GetPeers())),
 	}
 	for i, peer := range region.GetPeers() {
-		r.Replicas[i] = rangemap.Replica{
+		r.Replicas[i] = model.Replica{
 			ID:      peer.GetId(),
-			Node:    rangemap.NodeID(peer.GetStoreId()),
+			Node:    model.NodeID(peer.GetStoreId()),
 			Learner: peer.GetRole() == metapb.PeerRole_Learner,
 		}
 	}
@@ -95,7 +96,7 @@ func RangeOf(region *metapb.Region) rangemap.Range {
 }
 
 // RegionOf describes a range in PD's terms. It shares the range's keys.
-func RegionOf(r rangemap.Range) *metapb.Region {
+func RegionOf(r model.Range) *metapb.Region {
 	region := &metapb.Region{
 		Id: uint64(r.ID), StartKey: r.Start, EndKey: r.End,
 		RegionEpoch: &metapb.RegionEpoch{Version: r.Epoch.Version, ConfVer: r.Epoch.ConfVer},
@@ -108,7 +109,7 @@ func RegionOf(r rangemap.Range) *metapb.Region {
 }
 
 // PeerOf describes a replica in PD's terms.
-func PeerOf(replica rangemap.Replica) *metapb.Peer {
+func PeerOf(replica model.Replica) *metapb.Peer {
 	peer := &metapb.Peer{Id: replica.ID, StoreId: uint64(replica.Node)}
 	if replica.Learner {
 		peer.Role = metapb.PeerRole_Learner

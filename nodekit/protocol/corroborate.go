@@ -1,14 +1,14 @@
-package pdext
+package protocol
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // One faulty or hostile node must not be able to change a route. So before the coordinator accepts
@@ -26,7 +26,7 @@ const (
 // replicas.
 type CorroborationRequest struct {
 	Number uint64
-	Range  rangemap.Range
+	Range  model.Range
 }
 
 // Verdict is a node's finding about a reported range.
@@ -54,12 +54,12 @@ type Answer struct {
 // AddCorroborates says, in a node's description, that it answers corroboration requests. It must
 // follow SetJoin.
 func AddCorroborates(store *metapb.Store) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, field(corroboratesField)...)
+	store.XXX_unrecognized = append(store.XXX_unrecognized, tuple.Field(corroboratesField)...)
 }
 
 // Corroborates says whether a node answers corroboration requests.
 func Corroborates(store *metapb.Store) bool {
-	return store != nil && read(store.XXX_unrecognized, corroboratesField)
+	return store != nil && tuple.Read(store.XXX_unrecognized, corroboratesField)
 }
 
 // SetCorroborationRequests makes a message to a node carry requests instead of a command.
@@ -72,7 +72,7 @@ func SetCorroborationRequests(
 		numbers = append(numbers, q.Number)
 		ranges = q.Range.Append(ranges)
 	}
-	encoded := field(questionNumbersField, numbers...)
+	encoded := tuple.Field(questionNumbersField, numbers...)
 	encoded = protowire.AppendTag(encoded, questionRangesField, protowire.BytesType)
 	message.XXX_unrecognized = protowire.AppendBytes(encoded, ranges)
 }
@@ -82,10 +82,10 @@ func SetCorroborationRequests(
 func CorroborationRequestsOf(
 	message *pdpb.RegionHeartbeatResponse,
 ) (requests []CorroborationRequest) {
-	body, _ := find(message.XXX_unrecognized, questionNumbersField)
-	numbers := uvarints(body)
-	ranges, _ := find(message.XXX_unrecognized, questionRangesField)
-	_ = rangemap.Decode(ranges, func(r rangemap.Range) {
+	body, _ := tuple.Find(message.XXX_unrecognized, questionNumbersField)
+	numbers := tuple.Uvarints(body)
+	ranges, _ := tuple.Find(message.XXX_unrecognized, questionRangesField)
+	_ = model.Decode(ranges, func(r model.Range) {
 		if len(requests) < len(numbers) {
 			requests = append(requests, CorroborationRequest{numbers[len(requests)], r.Clone()})
 		}
@@ -102,35 +102,25 @@ func PackAnswers(
 		numbers = append(numbers, a.Number, uint64(a.Verdict))
 	}
 	message := Pack(h, nil)
-	message.XXX_unrecognized = append(message.XXX_unrecognized, field(answersField, numbers...)...)
+	message.XXX_unrecognized = append(message.XXX_unrecognized,
+		tuple.Field(answersField, numbers...)...)
 	return message
 }
 
 // AnswersOf returns the answers in a message from a node, and that node. The node is 0 if the
 // message is not from PackAnswers.
-func AnswersOf(message *pdpb.RegionHeartbeatRequest) (node rangemap.NodeID, _ []Answer, _ error) {
-	body, ok := find(message.XXX_unrecognized, answersField)
+func AnswersOf(message *pdpb.RegionHeartbeatRequest) (node model.NodeID, _ []Answer, _ error) {
+	body, ok := tuple.Find(message.XXX_unrecognized, answersField)
 	if !ok {
 		return 0, nil, nil
 	}
-	numbers := uvarints(body)
+	numbers := tuple.Uvarints(body)
 	if len(numbers)%2 != 1 {
-		return 0, nil, fmt.Errorf("%w: a list of answers is cut short", rangemap.ErrMalformed)
+		return 0, nil, fmt.Errorf("%w: a list of answers is cut short", model.ErrMalformed)
 	}
 	var answers []Answer
 	for i := 1; i < len(numbers); i += 2 {
 		answers = append(answers, Answer{numbers[i], Verdict(numbers[i+1])})
 	}
-	return rangemap.NodeID(numbers[0]), answers, nil
-}
-
-func uvarints(body []byte) (numbers []uint64) {
-	for {
-		n, size := binary.Uvarint(body)
-		if size <= 0 {
-			return numbers
-		}
-		numbers = append(numbers, n)
-		body = body[size:]
-	}
+	return model.NodeID(numbers[0]), answers, nil
 }

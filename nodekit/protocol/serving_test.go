@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"reflect"

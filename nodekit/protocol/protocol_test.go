@@ -1,4 +1,4 @@
-package pdext
+package protocol
 
 import (
 	"reflect"
@@ -7,8 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 func overTheWire[T any, M interface {
@@ -25,7 +24,7 @@ func overTheWire[T any, M interface {
 }
 
 func TestExtrasSurviveTheWire(t *testing.T) {
-	fence := leadership.Fence{Generation: 2, Term: 9}
+	fence := model.Fence{Generation: 2, Term: 9}
 	node := Node{1, 2, 3, 4, true}
 	join := Join{5, 6}
 	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader)}
@@ -39,7 +38,7 @@ func TestExtrasSurviveTheWire(t *testing.T) {
 	}
 	SetFence(command.Header, fence)
 	SetCopyRate(command, 7)
-	SetKnownFence(heartbeat.Header, leadership.Fence{})
+	SetKnownFence(heartbeat.Header, model.Fence{})
 	setNode(heartbeat.Stats, node)
 	SetJoin(store, join)
 
@@ -81,33 +80,33 @@ func sample() *pdpb.RegionHeartbeatRequest {
 }
 
 func TestPackedAndPlainReportsSayTheSame(t *testing.T) {
-	want := rangemap.Range{
+	want := model.Range{
 		ID:     10,
 		Start:  []byte("a"),
 		End:    []byte("b"),
-		Epoch:  rangemap.Epoch{Version: 2, ConfVer: 3},
+		Epoch:  model.Epoch{Version: 2, ConfVer: 3},
 		Term:   4,
 		Leader: 1,
 		Bytes:  5,
-		Load:   rangemap.Load{WriteBytes: 10},
-		Replicas: []rangemap.Replica{
+		Load:   model.Load{WriteBytes: 10},
+		Replicas: []model.Replica{
 			{ID: 11, Node: 1},
 			{ID: 12, Node: 2, DownSeconds: 1<<32 - 1},
 			{ID: 13, Node: 3, Learner: true, Pending: true},
 		},
 	}
-	var got []rangemap.Range
+	var got []model.Range
 	for _, message := range []*pdpb.RegionHeartbeatRequest{
 		sample(), Pack(nil, []*pdpb.RegionHeartbeatRequest{sample(), sample()}),
 	} {
-		err := Unpack(overTheWire(t, message), func(r rangemap.Range) {
+		err := Unpack(overTheWire(t, message), func(r model.Range) {
 			got = append(got, r.Clone())
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if !reflect.DeepEqual(got, []rangemap.Range{want, want, want}) {
+	if !reflect.DeepEqual(got, []model.Range{want, want, want}) {
 		t.Fatalf("got %v, want three of %v", got, want)
 	}
 }
@@ -123,7 +122,7 @@ func FuzzReport(f *testing.F) {
 		nodeOf(&pdpb.StoreStats{XXX_unrecognized: encoded})
 		if message := new(pdpb.RegionHeartbeatRequest); message.Unmarshal(encoded) == nil {
 			KnownFence(message.Header)
-			Unpack(message, func(r rangemap.Range) { r.Check() })
+			Unpack(message, func(r model.Range) { r.Check() })
 		}
 	})
 }

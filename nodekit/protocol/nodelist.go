@@ -1,8 +1,10 @@
-package pdext
+package protocol
 
 import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 const (
@@ -22,17 +24,17 @@ func AppendListVersion(unknown []byte, v ListVersion) []byte {
 
 // ListVersionIn returns what AppendListVersion added.
 func ListVersionIn(unknown []byte) (v ListVersion) {
-	body, _ := find(unknown, listVersionField)
+	body, _ := tuple.Find(unknown, listVersionField)
 	copy(v[:], body)
 	return v
 }
 
 // MarkOnlyChanges says that an answer leaves out the nodes that the caller has already.
 func MarkOnlyChanges(r *pdpb.GetAllStoresResponse) {
-	r.XXX_unrecognized = append(r.XXX_unrecognized, field(onlyChangesField)...)
+	r.XXX_unrecognized = append(r.XXX_unrecognized, tuple.Field(onlyChangesField)...)
 }
 
 // HasOnlyChanges says whether MarkOnlyChanges was applied.
 func HasOnlyChanges(r *pdpb.GetAllStoresResponse) bool {
-	return read(r.XXX_unrecognized, onlyChangesField)
+	return tuple.Read(r.XXX_unrecognized, onlyChangesField)
 }

@@ -1,4 +1,4 @@
-package rangemap
+package model
 
 import (
 	"bytes"
@@ -21,13 +21,11 @@ const (
 	maxLoad       = 1 << 40
 )
 
-// These are the reasons for which a report is rejected. A rejected report leaves the map unchanged.
-var (
-	ErrMalformed   = errors.New("malformed report")
-	ErrStale       = errors.New("stale report")
-	ErrUnknownNode = errors.New("unknown storage node")
-	ErrFull        = errors.New("the range map is full")
-)
+// ErrMalformed is in the chain of the error about a report that makes no sense.
+var ErrMalformed = errors.New("malformed report")
+
+// NodeID names a storage node. Zero names none.
+type NodeID uint64
 
 // RangeID names a range. Zero names none.
 type RangeID uint64
@@ -58,9 +56,9 @@ type Replica struct {
 	// report. It is 0 if the replica is up.
 	DownSeconds uint32 `json:"down_seconds,omitempty"`
 
-	// nodeIndex is the index of this replica's range in Node.slots, so that removing it from there
-	// needs no search.
-	nodeIndex uint32
+	// NodeIndex is for the coordinator's range map alone. It is the index of this replica's range
+	// in its node's list, so that removing it from there needs no search.
+	NodeIndex uint32 `json:"-"`
 }
 
 // Down says whether the range's leader had stopped hearing from the replica.
@@ -74,16 +72,18 @@ type Load struct {
 	WriteKeys  int64 `json:"write_keys"`
 }
 
-func (l *Load) add(other Load, times int64) {
+// Add adds a multiple of another load.
+func (l *Load) Add(other Load, times int64) {
 	l.ReadBytes += times * other.ReadBytes
 	l.WriteBytes += times * other.WriteBytes
 	l.ReadKeys += times * other.ReadKeys
 	l.WriteKeys += times * other.WriteKeys
 }
 
-// Range describes one span of keys, as its leader reports it or as the map holds it.
+// Range describes one span of keys, as its leader reports it or as the coordinator's range map
+// holds it. A node leaves Fresh and Stamp zero.
 //
-// The slices of a Range that a Map returns are the map's own memory. They must not be written, and
+// The slices of a Range that a map returns are the map's own memory. They must not be written, and
 // are valid only until the map next changes. Call Clone to keep them.
 type Range struct {
 	ID RangeID `json:"id"`
@@ -133,6 +133,7 @@ func (r Range) Contains(key []byte) bool {
 // EndsAfter says whether key comes before the range's end.
 func (r Range) EndsAfter(key []byte) bool { return BeforeEnd(key, r.End) }
 
+// BeforeEnd says whether key comes before an end, which is the end of all keys if it is empty.
 func BeforeEnd(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
 
 // Check finds the mistakes in a report that do not depend on what any Map holds.
@@ -175,3 +176,26 @@ func (r *Range) flaw() string {
 	}
 	return ""
 }
+
+// SameRoute says whether two descriptions agree in everything but size, load, health and freshness.
+// If r names no Raft term, the terms are taken to agree.
+func (r *Range) SameRoute(other *Range) bool {
+	sameReplica := func(a Replica) bool {
+		b, ok := other.On(a.Node)
+		return ok && a.ID == b.ID && a.Learner == b.Learner
+	}
+	return r.ID == other.ID && r.Epoch == other.Epoch && r.Leader == other.Leader &&
+		(r.Term == other.Term || r.Term == 0) &&
+		bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End) &&
+		len(r.Replicas) == len(other.Replicas) &&
+		!slices.ContainsFunc(r.Replicas, func(a Replica) bool { return !sameReplica(a) })
+}
+
+// Overlaps says whether two ranges have a key in common.
+func (r *Range) Overlaps(other *Range) bool {
+	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start)
+}
+
+// Stamp is a sequence number for the changes in one Map: of a range's bounds, replicas or leader,
+// or of its health or rounded size. It means nothing in another Map.
+type Stamp uint64

@@ -1,4 +1,4 @@
-// Package pdext is what storage nodes and the coordinator say to each other beyond PD's protocol.
+// Package protocol is what storage nodes and the coordinator say to each other beyond PD's own.
 // It travels in protobuf fields whose numbers PD does not know and so ignores, which lets the same
 // storage nodes run under PD. The generated types keep such fields in XXX_unrecognized.
 //
@@ -8,21 +8,21 @@
 // digest, marked with that fence. If it has to open a second stream to the same leader, it reports
 // every range in full. Otherwise a range reports when it changes, and only rarely if it does not.
 //
-// Heartbeat, Registration and their replies each have one encoder and one decoder. Other messages
-// have a setter for each field, and one that appends says which other it must follow.
+// A message has a setter for each field, and one that appends says which other it must follow.
+// An engine that uses package nodekit needs none of them.
 //
 // docs/extensions.proto describes every field, for those who write another storage node.
-package pdext
+package protocol
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 // These are the numbers of the extra fields. Most hold a list of uvarints. Values may be added at
@@ -42,36 +42,32 @@ const (
 	retiredField protowire.Number = 7011
 )
 
-// LayoutLabel is the key of a label that a reference storage node gives itself. Its value names the
-// synthetic layout of ranges that the node was first started with.
-const LayoutLabel = "layout"
-
 // Unreported is part of the error with which a lookup fails after a recovery, if it meets a range
 // whose route may be outdated.
 const Unreported = "has not reported to this leader"
 
 // SetFence adds the leader's fence to an answer or a command.
-func SetFence(h *pdpb.ResponseHeader, f leadership.Fence) {
-	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+func SetFence(h *pdpb.ResponseHeader, f model.Fence) {
+	h.XXX_unrecognized = tuple.Field(fenceField, f.Generation, f.Term)
 }
 
 // FenceOf returns the fence of an answer or a command, or false if it came from PD.
-func FenceOf(h *pdpb.ResponseHeader) (f leadership.Fence, ok bool) {
-	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+func FenceOf(h *pdpb.ResponseHeader) (f model.Fence, ok bool) {
+	ok = h != nil && tuple.Read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
 	return f, ok
 }
 
 // SetKnownFence adds the highest fence that the node had stored before it read the state that it
 // now reports. A leader counts a report as fresh only if this is its own fence (promise P5). A node
 // that knows no fence yet sets the zero Fence.
-func SetKnownFence(h *pdpb.RequestHeader, f leadership.Fence) {
-	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+func SetKnownFence(h *pdpb.RequestHeader, f model.Fence) {
+	h.XXX_unrecognized = tuple.Field(fenceField, f.Generation, f.Term)
 }
 
 // KnownFence returns the fence of a report or a heartbeat, or false if its node knows nothing of
 // fences.
-func KnownFence(h *pdpb.RequestHeader) (f leadership.Fence, ok bool) {
-	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+func KnownFence(h *pdpb.RequestHeader) (f model.Fence, ok bool) {
+	ok = h != nil && tuple.Read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
 	return f, ok
 }
 
@@ -92,13 +88,13 @@ const FirstRangeRemedy = "start the storage nodes that have the data, with an --
 
 // SetJoin adds a node's extras to its description.
 func SetJoin(store *metapb.Store, j Join) {
-	store.XXX_unrecognized = field(joinField, j.Replaces, j.IDFloor)
+	store.XXX_unrecognized = tuple.Field(joinField, j.Replaces, j.IDFloor)
 }
 
 // JoinOf returns a description's extras, which are zero if it has none.
 func JoinOf(store *metapb.Store) (j Join) {
 	if store != nil {
-		read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
+		tuple.Read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
 	}
 	return j
 }
@@ -110,13 +106,14 @@ const OutdatedID = "must take a new ID"
 // AddTakenIn says, in a node's description, which generation gave it its ID, and that it takes
 // another if it is refused with OutdatedID. It must follow SetJoin.
 func AddTakenIn(store *metapb.Store, generation uint64) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, field(takenInField, generation)...)
+	store.XXX_unrecognized = append(store.XXX_unrecognized,
+		tuple.Field(takenInField, generation)...)
 }
 
 // TakenIn is 0 for a node that would keep its ID.
 func TakenIn(store *metapb.Store) (generation uint64) {
 	if store != nil {
-		read(store.XXX_unrecognized, takenInField, &generation)
+		tuple.Read(store.XXX_unrecognized, takenInField, &generation)
 	}
 	return generation
 }
@@ -124,12 +121,12 @@ func TakenIn(store *metapb.Store) (generation uint64) {
 // AddRetired says, in a node's description, that it has once been removed, and will never hold a
 // replica again. It must follow SetJoin.
 func AddRetired(store *metapb.Store) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, field(retiredField)...)
+	store.XXX_unrecognized = append(store.XXX_unrecognized, tuple.Field(retiredField)...)
 }
 
 // IsRetired says whether AddRetired was applied.
 func IsRetired(store *metapb.Store) bool {
-	return store != nil && read(store.XXX_unrecognized, retiredField)
+	return store != nil && tuple.Read(store.XXX_unrecognized, retiredField)
 }
 
 // SetHolder adds, to the coordinator's description of a node, the name of the certificate that may
@@ -146,7 +143,7 @@ func HolderOf(store *metapb.Store) string {
 	if store == nil {
 		return ""
 	}
-	name, _ := find(store.XXX_unrecognized, holderField)
+	name, _ := tuple.Find(store.XXX_unrecognized, holderField)
 	return string(name)
 }
 
@@ -172,7 +169,7 @@ func setNode(stats *pdpb.StoreStats, n Node) {
 	if n.DetectsDownReplicas {
 		detectsDown = 1
 	}
-	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
+	stats.XXX_unrecognized = tuple.Field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
 		n.HighestTimestamp, n.HighestID, detectsDown)
 }
 
@@ -180,8 +177,8 @@ func setNode(stats *pdpb.StoreStats, n Node) {
 func nodeOf(stats *pdpb.StoreStats) (n Node) {
 	var latency, detectsDown uint64
 	if stats != nil {
-		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp,
-			&n.HighestID, &detectsDown)
+		tuple.Read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS,
+			&n.HighestTimestamp, &n.HighestID, &detectsDown)
 	}
 	n.Latency = time.Duration(latency)
 	n.DetectsDownReplicas = detectsDown != 0
@@ -191,14 +188,14 @@ func nodeOf(stats *pdpb.StoreStats) (n Node) {
 // SetCopyRate limits the rate of the copy that an add-learner command begins. The command may be
 // sent again for a learner that already exists, to change the rate of its copy.
 func SetCopyRate(command *pdpb.RegionHeartbeatResponse, bytesPerS uint64) {
-	command.XXX_unrecognized = field(copyRateField, bytesPerS)
+	command.XXX_unrecognized = tuple.Field(copyRateField, bytesPerS)
 }
 
 // LimitCopy must follow SetCopyRate. It gives the size that the coordinator has reserved for the
 // copy, and the range's Raft term in which it did. A range that has grown beyond that size, or is
 // in another term, refuses the command and reports.
 func LimitCopy(command *pdpb.RegionHeartbeatResponse, bytes, term uint64) {
-	limits := field(copyBytesField, bytes, term)
+	limits := tuple.Field(copyBytesField, bytes, term)
 	command.XXX_unrecognized = append(command.XXX_unrecognized, limits...)
 }
 
@@ -206,52 +203,12 @@ func LimitCopy(command *pdpb.RegionHeartbeatResponse, bytes, term uint64) {
 // what LimitCopy has set.
 func ExceedsCopyLimits(command *pdpb.RegionHeartbeatResponse, bytes, term uint64) bool {
 	var maxBytes, onlyTerm uint64
-	isLimited := read(command.XXX_unrecognized, copyBytesField, &maxBytes, &onlyTerm)
+	isLimited := tuple.Read(command.XXX_unrecognized, copyBytesField, &maxBytes, &onlyTerm)
 	return isLimited && (bytes > maxBytes || (onlyTerm != 0 && term != onlyTerm))
 }
 
 // CopyRateOf returns a command's copy rate, or 0 if only the node's own limit applies.
 func CopyRateOf(command *pdpb.RegionHeartbeatResponse) (bytesPerS uint64) {
-	read(command.XXX_unrecognized, copyRateField, &bytesPerS)
+	tuple.Read(command.XXX_unrecognized, copyRateField, &bytesPerS)
 	return bytesPerS
-}
-
-// field encodes a length-delimited protobuf field that holds a list of uvarints.
-func field(number protowire.Number, values ...uint64) []byte {
-	var body []byte
-	for _, value := range values {
-		body = binary.AppendUvarint(body, value)
-	}
-	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
-}
-
-// read decodes a field's uvarints into values, and says whether the field is present. If the field
-// is shorter, the remaining values are left as they are.
-func read(unknown []byte, number protowire.Number, values ...*uint64) bool {
-	body, ok := find(unknown, number)
-	for _, value := range values {
-		n, size := binary.Uvarint(body)
-		if size <= 0 {
-			break
-		}
-		*value = n
-		body = body[size:]
-	}
-	return ok
-}
-
-// find returns the body of the first length-delimited field with a number.
-func find(unknown []byte, want protowire.Number) ([]byte, bool) {
-	for len(unknown) > 0 {
-		number, kind, size := protowire.ConsumeField(unknown)
-		if size < 0 {
-			break
-		}
-		if number == want && kind == protowire.BytesType {
-			body, _ := protowire.ConsumeBytes(unknown[protowire.SizeTag(number):])
-			return body, true
-		}
-		unknown = unknown[size:]
-	}
-	return nil, false
 }

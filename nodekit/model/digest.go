@@ -1,4 +1,4 @@
-package rangemap
+package model
 
 import (
 	"encoding/binary"
@@ -12,7 +12,7 @@ import (
 const Buckets = 256
 
 // Digest is a storage node's summary of all the ranges that it leads, by which a new leader of the
-// coordinator checks its map. See confirm.go.
+// coordinator checks its map.
 type Digest struct {
 	// Sums has, for each bucket, the sum of its ranges' fingerprints, modulo 2^64.
 	Sums [Buckets]uint64
@@ -33,19 +33,20 @@ type BucketSet [Buckets / 64]uint64
 
 // Has says whether a range's bucket is in the set.
 func (s *BucketSet) Has(id RangeID) bool {
-	bucket := bucketOf(id)
+	bucket := BucketOf(id)
 	return s[bucket/64]&(1<<(bucket%64)) != 0
 }
 
-func (s *BucketSet) add(bucket int) { s[bucket/64] |= 1 << (bucket % 64) }
+// Add puts a bucket in the set.
+func (s *BucketSet) Add(bucket int) { s[bucket/64] |= 1 << (bucket % 64) }
 
-// bucketOf uses Fibonacci hashing, because range IDs tend to come in even strides.
-func bucketOf(id RangeID) int { return int(uint64(id) * 0x9E3779B97F4A7C15 >> 56) }
+// BucketOf uses Fibonacci hashing, because range IDs tend to come in even strides.
+func BucketOf(id RangeID) int { return int(uint64(id) * 0x9E3779B97F4A7C15 >> 56) }
 
 // Add enters a range in the digest. It must be described exactly as a report made now would
 // describe it.
 func (d *Digest) Add(r *Range) {
-	d.Sums[bucketOf(r.ID)] += r.fingerprint()
+	d.Sums[BucketOf(r.ID)] += r.Fingerprint()
 	d.Withhold(r)
 	d.DownSeconds = withDownTimes(d.DownSeconds, r)
 }
@@ -75,8 +76,8 @@ func (d *Digest) Withhold(r *Range) {
 	}
 }
 
-// fingerprint hashes all that a command can rest on, except the load and the length of down times.
-func (r *Range) fingerprint() uint64 {
+// Fingerprint hashes all that a command can rest on, except the load and the length of down times.
+func (r *Range) Fingerprint() uint64 {
 	var buffer [256]byte
 	b := buffer[:0]
 	b = binary.AppendUvarint(b, uint64(r.ID))
@@ -84,13 +85,13 @@ func (r *Range) fingerprint() uint64 {
 	b = binary.AppendUvarint(b, r.Epoch.ConfVer)
 	b = binary.AppendUvarint(b, r.Term)
 	b = binary.AppendUvarint(b, uint64(r.Leader))
-	b = binary.AppendUvarint(b, roundedSize(r.Bytes))
+	b = binary.AppendUvarint(b, RoundedSize(r.Bytes))
 	b = append(binary.AppendUvarint(b, uint64(len(r.Start))), r.Start...)
 	b = append(binary.AppendUvarint(b, uint64(len(r.End))), r.End...)
 	for _, replica := range r.Replicas {
 		b = binary.AppendUvarint(b, replica.ID)
 		b = binary.AppendUvarint(b, uint64(replica.Node))
-		b = append(b, replica.condition())
+		b = append(b, replica.Condition())
 	}
 	return xxhash.Sum64(b)
 }
@@ -102,7 +103,8 @@ const (
 	isDown
 )
 
-func (r Replica) condition() (condition byte) {
+// Condition is 0 for a healthy voter, and has a bit for each way in which a replica is not one.
+func (r Replica) Condition() (condition byte) {
 	if r.Learner {
 		condition |= isLearner
 	}
@@ -115,10 +117,10 @@ func (r Replica) condition() (condition byte) {
 	return condition
 }
 
-// roundedSize keeps the 6 highest bits of a size, and none below 64 KiB, so that a range which
+// RoundedSize keeps the 6 highest bits of a size, and none below 64 KiB, so that a range which
 // grows a little keeps its fingerprint. Two sizes that round alike differ by less than 3.2% or 64
 // KiB. The planner reserves about twice that as headroom for a copy.
-func roundedSize(bytes int64) uint64 {
+func RoundedSize(bytes int64) uint64 {
 	dropped := max(bits.Len64(uint64(bytes))-6, 16)
 	return uint64(bytes) >> dropped << dropped
 }
