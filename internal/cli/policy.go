@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/label"
@@ -157,14 +159,24 @@ type ruleRemoveCmd struct {
 }
 
 func (c ruleRemoveCmd) Run(ctx context.Context) error {
+	wasListed := false
 	err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
-		return rules.Without(c.Name)
+		others := rules.Without(c.Name)
+		wasListed = len(others) < len(rules)
+		return others
 	})
 	if err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags,
-		"/api/rules/remove", map[string]string{"name": c.Name}, printRules)
+	return adminclient.ThroughLeaderChanges(ctx, func() error {
+		err := act(ctx, c.operatorFlags,
+			"/api/rules/remove", map[string]string{"name": c.Name}, printRules)
+		if wasListed && httpjson.StatusOf(err) == http.StatusNotFound {
+			// An earlier try has removed it. The list is shown only once that is saved.
+			return show(ctx, c.operatorFlags, "/api/rules", printRules)
+		}
+		return err
+	})
 }
 
 // confirmRules asks first if an edit would leave any key with fewer replicas.

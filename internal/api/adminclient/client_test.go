@@ -26,6 +26,7 @@ func TestACallIsRepeatedOnlyWhereThatDoesNoHarm(t *testing.T) {
 		"a move that reached no leader":  {"/api/moves", nil, httpjson.ErrLeaderMoved, 3},
 		"a move that may have been made": {"/api/moves", nil, member.ErrNotLeader, 1},
 		"a pause that may have begun":    {"/api/pause", nil, member.ErrNotLeader, 3},
+		"a hold that may have been set":  {"/api/gc/hold", nil, member.ErrNotLeader, 3},
 		"a pause without a majority":     {"/api/pause", nil, httpjson.ErrNoLeader, 1},
 		"a slow handover to one member": {"/api/handover",
 			admin.Handover{To: "b"}, slowSuccessor, 3},

@@ -87,8 +87,13 @@ func WriteError(w http.ResponseWriter, err error) {
 	status := StatusOf(err)
 	_, worded := errors.AsType[*Error](err)
 	if !worded && status == http.StatusBadGateway {
-		err = fmt.Errorf("the leader lost its majority during the call (%w): "+
-			"a change may or may not have been made, so check its effect before you repeat it", err)
+		// The end of a term does not show why it ended. A planned handover ends one too.
+		cause := "the leader was replaced, or could not confirm that it still leads"
+		if errors.Is(err, context.DeadlineExceeded) {
+			cause = "the leader did not finish in time"
+		}
+		err = fmt.Errorf("%s (%w): a change may or may not have been made, "+
+			"so check its effect before you repeat it", cause, err)
 	}
 	WriteJSON(w, status, Error{Message: err.Error(), Code: CodeOf(err)})
 }
