@@ -15,6 +15,7 @@ import (
 
 const (
 	pollEvery     = 20 * time.Millisecond
+	maxPollPause  = 500 * time.Millisecond
 	statusTimeout = time.Second
 )
 
@@ -141,9 +142,20 @@ func (c *Cluster) agreedLeader(ctx context.Context, enough int) (*Node, error) {
 	return nil, fmt.Errorf("no leader is agreed (%s)", strings.Join(heard, "; "))
 }
 
-// Await calls try every 20 ms until it succeeds. If ctx ends first, it returns the last error from
-// before the deadline, since a later one would usually say only that the deadline has passed.
-func Await(ctx context.Context, try func() error) error {
+// Await calls try until it succeeds. If ctx ends first, it returns the last error from before the
+// deadline, since a later one would usually say only that the deadline has passed.
+//
+// A try may start a program, so Await backs off. It pauses for a tenth of the time that has passed,
+// between 20 and 500 ms, and so makes a long wait at most a tenth longer.
+func Await(ctx context.Context, try func() error) error { return await(ctx, maxPollPause, try) }
+
+// AwaitPromptly is Await for a benchmark that times the wait. It tries every 20 ms throughout.
+func AwaitPromptly(ctx context.Context, try func() error) error {
+	return await(ctx, pollEvery, try)
+}
+
+func await(ctx context.Context, maxPause time.Duration, try func() error) error {
+	began := time.Now()
 	var last error
 	for {
 		err := try()
@@ -156,7 +168,7 @@ func Await(ctx context.Context, try func() error) error {
 		select {
 		case <-ctx.Done():
 			return last
-		case <-time.After(pollEvery):
+		case <-time.After(min(max(time.Since(began)/10, pollEvery), maxPause)):
 		}
 	}
 }

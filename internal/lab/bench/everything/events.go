@@ -227,7 +227,7 @@ func (r *run) awaitRoutes(ctx context.Context, leaders map[int]uint64) error {
 	}
 	defer c.close()
 	for i, wanted := range leaders {
-		err := cluster.Await(ctx, func() error {
+		err := cluster.AwaitPromptly(ctx, func() error {
 			leader, err := c.locate(ctx, i)
 			if err == errWrongRoute {
 				r.wrongRoutes++

@@ -87,7 +87,7 @@ func (r *Rig) Term() uint64 { return r.watcher.noteTerm(0) }
 func (r *Rig) Leader(
 	ctx context.Context, not *cluster.Node,
 ) (leader *cluster.Node, term uint64, err error) {
-	err = cluster.Await(ctx, func() error {
+	err = cluster.AwaitPromptly(ctx, func() error {
 		leader, err = r.Group.Leader(ctx)
 		if err != nil {
 			return err
@@ -113,7 +113,7 @@ func (r *Rig) AwaitFresh(ctx context.Context) error {
 
 func (r *Rig) awaitTakeover(ctx context.Context, check func(admin.Takeover) error) error {
 	var leader *cluster.Node
-	return cluster.Await(ctx, func() (err error) {
+	return cluster.AwaitPromptly(ctx, func() (err error) {
 		if leader == nil {
 			leader, err = r.Group.Leader(ctx)
 			if err != nil {
