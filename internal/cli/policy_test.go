@@ -16,6 +16,8 @@ func TestARuleIsRemovedThroughAHandover(t *testing.T) {
 		var tries atomic.Int32
 		flags := fakeLeader(t, func(w http.ResponseWriter, r *http.Request) {
 			switch {
+			case r.URL.Path == "/api/status":
+				httpjson.WriteJSON(w, http.StatusOK, member.Status{})
 			case r.Method == http.MethodGet && tries.Load() == 0:
 				httpjson.WriteJSON(w, http.StatusOK, []map[string]any{{"name": "listed"}})
 			case r.Method == http.MethodGet:
