@@ -203,7 +203,8 @@ func coresArePure(sources []source) (breaches []string) {
 			continue
 		}
 		for _, imported := range s.imports {
-			if under(imported, outside...) ||
+			// Package netip only parses and compares addresses.
+			if (under(imported, outside...) && imported != "net/netip") ||
 				(under(imported, "internal", "client", "nodekit") && !under(imported, cores...)) {
 				breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 			}

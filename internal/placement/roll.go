@@ -203,11 +203,12 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		c.Records[key] = n.rolled
 		record := n.record
 		isUnheard := state.Generation > 1 && record.HeardIn != state.Generation
-		labels := label.Folded(record.Labels)
+		labels := label.OfNode(record.Labels, record.Addr)
 		c.Nodes = append(c.Nodes, roll.Node{
 			ID: uint64(record.ID), Addr: record.Addr, Holder: record.Holder,
 			Zone:      labels["zone"],
 			Rack:      labels["rack"],
+			Machine:   label.MachineOf(labels),
 			IsGone:    record.GoneForGood(),
 			IsOff:     record.SwitchedOff,
 			IsLeaving: record.Lost || record.State == rangemap.Draining,

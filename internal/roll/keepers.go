@@ -23,6 +23,8 @@ type Node struct {
 	// Holder is the name in its certificate, and is empty without TLS.
 	Holder     string
 	Zone, Rack string
+	// Machine is empty if it is not known.
+	Machine string
 	// IsGone says that it can never return. IsLeaving says that it is expected to go away, and
 	// IsSilent that the leader does not hear it. IsForeign marks a node such as TiKV's.
 	IsGone, IsLeaving, IsSilent, IsForeign bool
@@ -80,20 +82,24 @@ func standIns(nodes []Node, present []uint64) (found []Node) {
 	return found
 }
 
-// spread spreads keepers over certificates, then zones and then racks, and otherwise prefers the
-// present ones.
+// spread spreads keepers over certificates, then zones, racks and machines, and otherwise prefers
+// the present ones.
 func spread(nodes []Node, present []uint64, needs outage.Needs) []Node {
 	var chosen []Node
 	limit := seatsPerHolder(nodes)
 	byHolder := map[string]int{}
 	byZone := map[string]int{}
 	byRack := map[[2]string]int{}
+	byMachine := map[string]int{}
 	rankOf := func(n Node) []int {
 		isNew := 1
 		if slices.Contains(present, n.ID) {
 			isNew = 0
 		}
-		return []int{byHolder[n.Holder], byZone[n.Zone], byRack[[2]string{n.Zone, n.Rack}], isNew}
+		return []int{
+			byHolder[n.Holder], byZone[n.Zone], byRack[[2]string{n.Zone, n.Rack}],
+			byMachine[n.Machine], isNew,
+		}
 	}
 	left := slices.Clone(nodes)
 	for len(left) > 0 && len(chosen) < maxKeepers {
@@ -107,6 +113,9 @@ func spread(nodes []Node, present []uint64, needs outage.Needs) []Node {
 		byHolder[best.Holder]++
 		byZone[best.Zone]++
 		byRack[[2]string{best.Zone, best.Rack}]++
+		if best.Machine != "" {
+			byMachine[best.Machine]++
+		}
 		left = slices.DeleteFunc(left, func(n Node) bool { return n.ID == best.ID })
 	}
 	return outlastingAnyPlace(chosen, needs)

@@ -399,6 +399,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [move-misreported](move-misreported.md): `range move` and `range split` misjudge how their move ended.
 - [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
 - [named-leaver-breaks-spread](named-leaver-breaks-spread.md): a lowered rule drops the only replica in a zone.
+- [one-machine](one-machine.md): without labels, most of a range's replicas could share a machine.
+- [last-voter-keeps-old-route](last-voter-keeps-old-route.md): a range that shrank to one replica kept its old route.
 - [only-replica-gets-no-route](only-replica-gets-no-route.md): a range that has shrunk unseen to one replica keeps its old route.
 - [pause-drops-voters](pause-drops-voters.md): a lowered rule deletes a replica during a pause, if a new leader adopts a copy.
 - [purge-failover](purge-failover.md): after a purge, a new leader gave out the cluster's first route.

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -60,7 +61,9 @@ type Node struct {
 	Replicas int
 	// rack numbers the node's rack. Nodes without a rack label all share one number, because
 	// nothing shows that they fail independently.
-	rack     int
+	rack int
+	// machine numbers the node's machine, or is 0 if that is not known.
+	machine  int
 	zoneName string
 	zone     zoneNumber
 	addr     string
@@ -96,7 +99,7 @@ func (p Node) takesNoPartIn(r rangemap.RangeID) bool {
 // ignores the list of served ranges, which changes all the time in a healthy cluster.
 func (p Node) SameAs(q Node) bool {
 	if p.State != q.State || p.rack != q.rack || p.zone != q.zone ||
-		p.lacksRoutes != q.lacksRoutes {
+		p.machine != q.machine || p.lacksRoutes != q.lacksRoutes {
 		return false
 	}
 	if !p.reporting() || !q.reporting() {
@@ -157,6 +160,7 @@ func NodesOf(
 ) Nodes {
 	nodes := Nodes{}
 	racks := map[string]int{}
+	machines := map[string]int{"": 0}
 	zones := zoneNumbers{}
 	lacksRoutes := !leader.HasLatestRoutesLocked()
 	for _, n := range v.Nodes() {
@@ -164,10 +168,15 @@ func NodesOf(
 		if racks[rack] == 0 {
 			racks[rack] = len(racks) + 1
 		}
+		machine := label.MachineOf(n.Labels)
+		if _, isNumbered := machines[machine]; !isNumbered {
+			machines[machine] = len(machines)
+		}
 		nodes[n.ID] = Node{
 			State:    StateOf(leader, n, p, now),
 			Replicas: n.Totals.Replicas,
 			rack:     racks[rack],
+			machine:  machines[machine],
 			zoneName: n.Labels["zone"],
 			zone:     zones.of(n.Labels["zone"]),
 			addr:     n.Addr,
@@ -228,6 +237,8 @@ type Assessment struct {
 	spare int
 	// inOneRack is the largest number of its dependable voters that share a rack.
 	inOneRack int
+	// onOneMachine means that it has several voters, and that most of them share a machine.
+	onOneMachine bool
 	// needs has the zones whose loss might stop it. It is empty unless the range is served.
 	needs zoneSet
 	// Short means that at least one of its voters is down, behind or out of touch.
@@ -266,6 +277,7 @@ func (nodes Nodes) Assess(r *rangemap.Range) Assessment {
 	}
 	majority := len(voters)/2 + 1
 	s := Assessment{Availability: Unknown, Short: healthy < len(voters)}
+	s.onOneMachine = majority > 1 && mostOnOneMachine(voters) >= majority
 	switch {
 	case !r.Fresh && isServed(r, voters) && voters[0].lacksRoutes:
 		// Only the gateways that still have its route can use it.
@@ -287,6 +299,20 @@ func (nodes Nodes) Assess(r *rangemap.Range) Assessment {
 		s.needs = neededZones(voters, dependable-majority)
 	}
 	return s
+}
+
+// mostOnOneMachine is the largest number of voters that are known to share a machine.
+func mostOnOneMachine(voters []voter) (most int) {
+	for i := range voters {
+		together := 1
+		for j := range i {
+			if voters[i].machine != 0 && voters[i].machine == voters[j].machine {
+				together++
+			}
+		}
+		most = max(most, together)
+	}
+	return most
 }
 
 // isServed says whether there is evidence that a majority has recently followed the range's leader.

@@ -116,3 +116,25 @@ func BenchmarkAssessARange(b *testing.B) {
 		}
 	}
 }
+
+func TestRangesWithMostOfTheirVotersOnOneMachineAreCounted(t *testing.T) {
+	nodes := Nodes{
+		1: {machine: 1}, 2: {machine: 1}, 3: {machine: 2}, 4: {machine: 3}, 5: {}, 6: {},
+	}
+	for want, layouts := range [][][]rangemap.NodeID{
+		{{1}, {1, 3, 4}, {1, 5, 6}, {1, 2, 3, 4}, {1, 2, 3, 4, 5}},
+		{{1, 2}, {3, 1, 2}},
+	} {
+		for _, ids := range layouts {
+			var r rangemap.Range
+			for _, id := range ids {
+				r.Replicas = append(r.Replicas, rangemap.Replica{Node: id})
+			}
+			var counted Safety
+			counted.Add(nodes.Assess(&r))
+			if counted.OnOneMachine != want {
+				t.Errorf("a range on %v counts as %d", ids, counted.OnOneMachine)
+			}
+		}
+	}
+}

@@ -17,12 +17,17 @@ type Safety struct {
 	SpareVoters int `json:"spare_voters"`
 	// RackBound ranges are served, but might stop if the wrong rack failed.
 	RackBound int `json:"rack_bound"`
+	// OnOneMachine counts the ranges that have several voters, and most of them on one machine.
+	OnOneMachine int `json:"on_one_machine,omitempty"`
 }
 
 // Add counts a range.
 func (s *Safety) Add(r Assessment) {
 	if r.Short && r.Availability != Unavailable {
 		s.Short++
+	}
+	if r.onOneMachine {
+		s.OnOneMachine++
 	}
 	switch r.Availability {
 	case Unavailable:

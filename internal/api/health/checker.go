@@ -147,6 +147,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
 	o.noteUnlabelled()
+	o.noteSharedMachines()
 	o.noteRangeWaits()
 	o.noteZoneBound()
 	o.noteQuorumBound()

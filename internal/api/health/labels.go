@@ -41,3 +41,15 @@ func (o *Overview) noteUnlabelled() {
 		"nodes have, so two replicas may share a rack unseen. Check their --labels.",
 		words.List("node", o.Census.Unlabelled)))
 }
+
+// noteSharedMachines tells of what the planner may be unable to mend. While it can, the same ranges
+// also count as misplaced.
+func (o *Overview) noteSharedMachines() {
+	if o.Census == nil || o.Census.OnOneMachine == 0 {
+		return
+	}
+	o.Notes = append(o.Notes, fmt.Sprintf("Most replicas of %s share a machine, whose loss could "+
+		"lose confirmed writes. They move apart once there are enough machines. If one address "+
+		"stands for several machines, give each node its own, as in --labels host=h1.",
+		words.Count(o.Census.OnOneMachine, "range")))
+}

@@ -290,6 +290,9 @@ func (o *Overview) summary() string {
 		return allServed + "; the health of some replicas is not known yet"
 	case o.Verdict == Degraded:
 		return allServed + ", and every range has all its replicas, but something needs attention"
+	case c.OnOneMachine > 0:
+		return allServed + ", and every range has all its replicas, but not every machine can " +
+			"be lost"
 	case o.isZoneBound():
 		return allServed + ", and every range has all its replicas, but not every zone can be lost"
 	}

@@ -138,11 +138,11 @@ type Node struct {
 }
 
 // PutNode adds a node, counting it as heard at now, or changes the record of one that is known.
-// The map holds its labels folded, so that all who read them compare alike.
+// The map holds its labels as label.OfNode has them, so that all who read them compare alike.
 func (m *Map) PutNode(record NodeRecord, now time.Duration) {
 	n := m.nodeEntry(record.ID)
 	n.NodeRecord = record
-	n.Labels = label.Folded(record.Labels)
+	n.Labels = label.OfNode(record.Labels, record.Addr)
 	if n.recorded {
 		return
 	}
