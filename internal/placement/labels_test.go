@@ -1,15 +1,14 @@
 package placement_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -53,14 +52,15 @@ func TestAReplicaLeavesTheMachineThatItSharesWithAnother(t *testing.T) {
 	crowded := report(100, "", "", 2, 4)
 	crowded.Header = knowing(1)
 	stream := a.tell(crowded)
-	labtest.Await(t, func() (err error) {
-		a.inspect(func(_ *rangemap.Map, p *planner.Planner) {
-			if p.Progress().Misplaced == 0 {
-				err = errors.New("the range passes for well placed")
-			}
-		})
-		return err
+	time.Sleep(5 * time.Second)
+	a.inspect(func(_ *rangemap.Map, p *planner.Planner) {
+		if p.Progress().Misplaced == 0 {
+			t.Error("the range passes for well placed")
+		}
 	})
+	if t.Failed() {
+		return // No command would come.
+	}
 	if target := a.next(stream).ChangePeer.GetPeer().GetStoreId(); target < 5 {
 		t.Errorf("the new replica is on node %d, and not on the third machine", target)
 	}
