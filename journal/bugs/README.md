@@ -592,6 +592,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [no-alert-for-cut-off-member](no-alert-for-cut-off-member.md): a member lost its vote to a network cut, and no alert fired.
 - [no-alert-without-route](no-alert-without-route.md): keys without a route were down, and nobody was paged.
 - [no-leader-yet-timestamps-flow](no-leader-yet-timestamps-flow.md): with slow disks, `status` said that timestamps were refused while they flowed.
+- [optional-serving-lists](optional-serving-lists.md): a node that left out two "optional" lists had all its ranges called UNKNOWN.
 - [overlapping-member-add](overlapping-member-add.md): a `member add` that overlapped its first try was refused, though the member was added.
 - [padding-empties-audit-line](padding-empties-audit-line.md): spaces before a request kept its content out of the audit log.
 - [panic-exit-status](panic-exit-status.md): systemd never restarted a process that had panicked.

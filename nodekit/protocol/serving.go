@@ -98,7 +98,8 @@ func addServing(stats *pdpb.StoreStats, lists *Serving, digest uint64) {
 }
 
 // servingOf reads a heartbeat. The digest is 0 if the node does not implement Serving, as TiKV does
-// not. The lists are nil if they were left out, or are malformed.
+// not. The lists are nil if they were left out, or are malformed. A node may stop after any list,
+// and the later ones are then empty.
 func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 	if stats == nil {
 		return nil, 0
@@ -122,6 +123,9 @@ func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 			body = body[size:]
 			id += step
 			*list = append(*list, id)
+		}
+		if len(body) == 0 {
+			break
 		}
 	}
 	return lists, digest

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
 func TestServingListsCanBeSentAsTheirDigest(t *testing.T) {
@@ -28,5 +30,25 @@ func TestServingListsCanBeSentAsTheirDigest(t *testing.T) {
 		if cut != nil {
 			t.Errorf("a heartbeat cut at %d bytes gave %+v", size, cut)
 		}
+	}
+}
+
+// The bytes are written by hand, as docs/extensions.proto has them.
+func TestANodeMayEndItsServingListsAfterAnyOfThem(t *testing.T) {
+	read := func(values ...uint64) *Serving {
+		extras := append(tuple.Field(servingDigestField, 9),
+			tuple.Field(servingListsField, values...)...)
+		lists, _ := servingOf(&pdpb.StoreStats{XXX_unrecognized: extras})
+		return lists
+	}
+	served := []uint64{2, 7, 3}
+	for emptyLists := range 8 {
+		got := read(append(served, make([]uint64, emptyLists)...)...)
+		if want := (&Serving{Served: []uint64{7, 10}}); !reflect.DeepEqual(got, want) {
+			t.Errorf("with %d more lists, the node is taken to say %+v", emptyLists, got)
+		}
+	}
+	if got := read(2, 7, 3, 2, 5); got != nil {
+		t.Errorf("a field that ends within a list gave %+v", got)
 	}
 }
