@@ -302,7 +302,8 @@ func (n *node) stats() pdext.Heartbeat {
 	h.Node = protocol.Node{
 		Latency:             n.meter.Latency(),
 		CopyBytesPerS:       n.CopyBytesPerS,
-		HighestTimestamp:    n.highestTimestamp,
+		HighestTimestamp:    max(n.highest.Newest, protocol.NoTimestamp),
+		Collected:           n.highest.Horizon,
 		HighestID:           n.highestID,
 		DetectsDownReplicas: true,
 	}

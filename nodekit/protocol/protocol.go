@@ -156,12 +156,18 @@ type Node struct {
 	// sizes that ranges report, which in the lab may exceed the bytes really stored.
 	CopyBytesPerS uint64
 	// HighestTimestamp and HighestID are the highest that the node has seen. Everything that the
-	// coordinator issues should be above them.
+	// coordinator issues should be above them. A HighestTimestamp of 0 tells nothing, so a node
+	// that knows that it has stored none gives NoTimestamp.
 	HighestTimestamp, HighestID uint64
+	// Collected is the highest safe point at which any of its replicas has removed old versions.
+	Collected uint64
 	// DetectsDownReplicas means that the node reports a dead replica within seconds, even in a
 	// range that is idle.
 	DetectsDownReplicas bool
 }
+
+// NoTimestamp is below every timestamp that an oracle gives.
+const NoTimestamp = 1
 
 // setNode adds a node's extras to its heartbeat.
 func setNode(stats *pdpb.StoreStats, n Node) {
@@ -170,7 +176,7 @@ func setNode(stats *pdpb.StoreStats, n Node) {
 		detectsDown = 1
 	}
 	stats.XXX_unrecognized = tuple.Field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
-		n.HighestTimestamp, n.HighestID, detectsDown)
+		n.HighestTimestamp, n.HighestID, detectsDown, n.Collected)
 }
 
 // nodeOf returns a heartbeat's extras, which are zero if it has none.
@@ -178,7 +184,7 @@ func nodeOf(stats *pdpb.StoreStats) (n Node) {
 	var latency, detectsDown uint64
 	if stats != nil {
 		tuple.Read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS,
-			&n.HighestTimestamp, &n.HighestID, &detectsDown)
+			&n.HighestTimestamp, &n.HighestID, &detectsDown, &n.Collected)
 	}
 	n.Latency = time.Duration(latency)
 	n.DetectsDownReplicas = detectsDown != 0
