@@ -24,7 +24,7 @@
 //	link         the connections to other nodes
 //	lanes        each sender's share of the loop
 //	engine       the database, and the check that it has lost no writes
-//	coord        the client for the coordinator
+//	calls        the calls to the coordinator that only this node makes
 //	bancheck     the lease, and whether a request may be answered
 //	countersign  the notaries, and when a message may leave
 //	primary      questions about transactions to other nodes

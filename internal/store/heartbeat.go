@@ -15,11 +15,12 @@ import (
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -132,12 +133,12 @@ func (s *session) deliver(
 ) (*pdpb.StoreHeartbeatResponse, error) {
 	late := time.AfterFunc(lateHeartbeat, func() { signal(s.reviewNow) })
 	defer late.Stop()
-	if s.Issued.ReachedMillis(0) == 0 {
+	if s.process.coordinator.Issued.ReachedMillis(0) == 0 {
 		// The lease that this heartbeat gives would cover no timestamp at all.
-		_ = s.Issued.Refresh(ctx)
+		_ = s.process.coordinator.Issued.Refresh(ctx)
 	}
 	h.at = s.process.Machine.Now()
-	h.atMillis = s.Issued.ReachedMillis(coord.OracleInterval)
+	h.atMillis = s.process.coordinator.Issued.ReachedMillis(pdext.OracleInterval)
 	return coord.Call(ctx, s.PD.StoreHeartbeat, h.Encode(s.FencedHeader(h.known)))
 }
 
@@ -148,7 +149,7 @@ func (s *session) takeRefusal(ctx context.Context, refusal error) error {
 	case errors.Is(refusal, coord.ErrRefused):
 		// A coordinator that was restored from a backup may not know this node.
 		claim := pdext.Claim{Incarnation: p.history.Current}
-		_, err := s.Register(ctx, p.describe(p.identity), claim)
+		_, err := calls.Register(ctx, s.Leader, p.describe(p.identity), claim)
 		return err
 	case errors.Is(refusal, coord.ErrNotBootstrapped):
 		// Or even that there are ranges. Any one will do, since all will report.
@@ -247,7 +248,7 @@ func (s *session) correctRecord(ctx context.Context) error {
 		if err := p.checkHolding(holding, p.toldCoordinator.Load()); err != nil {
 			return err
 		}
-		_, err = s.Register(ctx, own, pdext.Claim{Incarnation: p.history.Current})
+		_, err = calls.Register(ctx, s.Leader, own, pdext.Claim{Incarnation: p.history.Current})
 	}
 	if err == nil {
 		s.describedIn = s.Fence.Generation

@@ -7,32 +7,25 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
 	// maxDiskFormat is the newest format of a directory that this release reads. See format.go.
 	maxDiskFormat = firstDiskFormat + version.MaxFormatLevel - 1
-	// protocolVersion is the TiKV release that a node claims to be. It is the last one without
-	// joint consensus, so PD sends only commands that this node knows.
-	protocolVersion = "4.0.0"
 	// layoutBatchBytes keeps a layout with much filler from having to fit in memory.
 	layoutBatchBytes = 4 << 20
 )
@@ -86,7 +79,7 @@ func (s *server) noteCluster(cluster uint64) {
 
 func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk, st *start) error {
 	who := &st.who
-	nodes, err := c.ListNodesSince(ctx, nodelist.Copy{})
+	nodes, err := c.ListNodesSince(ctx, protocol.NodeList{})
 	if err != nil {
 		return err
 	}
@@ -111,7 +104,8 @@ func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk,
 			return err
 		}
 	} else if st.last.Run == 0 {
-		who.Replaces = s.nodeAtAddr(nodes) // It may have changed while this node was kept waiting.
+		// It may have changed while this node was kept waiting.
+		who.Replaces = coord.NodeAt(nodes, s.Addr)
 	}
 	err = s.claim(ctx, c, d, st)
 	if errors.Is(err, coord.ErrNotBootstrapped) {
@@ -127,7 +121,7 @@ func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk,
 		*st = start{isNew: true} // It has never run, so the next try loses nothing but the ID.
 		return err
 	}
-	successor := s.nodeAtAddr(nodes)
+	successor := coord.NodeAt(nodes, s.Addr)
 	if errors.Is(err, coord.ErrRemoved) && successor != 0 && successor != who.Node {
 		return coord.Fatal(fmt.Errorf("%w: node %d has since taken its place", errOldDisk,
 			successor))
@@ -149,24 +143,13 @@ func anyRegionOn(d *engine.Disk) (found *metapb.Region) {
 
 func newSecret() incarnation.Secret { return incarnation.Secret(rand.Text()) }
 
-// nodeAtAddr returns the node that the coordinator lists at this process's address, or 0. After a
-// restore it may list an earlier one there too.
-func (s *server) nodeAtAddr(nodes []*metapb.Store) (latest uint64) {
-	for _, node := range nodes {
-		if node.Address == s.Addr && node.State != metapb.StoreState_Tombstone &&
-			!node.PhysicallyDestroyed {
-			latest = max(latest, node.Id)
-		}
-	}
-	return latest
-}
-
 // initDisk gives an empty disk its identity. If the node that the layout names has never existed,
 // the disk also gets that node's share of the layout.
 func (s *server) initDisk(
 	ctx context.Context, c *coord.Leader, d *engine.Disk, nodes []*metapb.Store,
 ) (identity, error) {
-	who := identity{Format: firstDiskFormat, Cluster: c.Cluster, Replaces: s.nodeAtAddr(nodes)}
+	who := identity{Format: firstDiskFormat, Cluster: c.Cluster}
+	who.Replaces = coord.NodeAt(nodes, s.Addr)
 	who.Secret = newSecret()
 	d.Clear() // A layout may have been cut short.
 	l := s.Layout
@@ -186,20 +169,14 @@ func (s *server) initDisk(
 		s.layOut(d)
 		return who, saveIdentity(d, who)
 	}
-	ids, err := c.AllocIDs(ctx, 3)
+	id, first, err := c.NewID(ctx, nodes)
 	if err != nil {
-		return identity{}, fmt.Errorf("this node has no ID yet, and may get none while over half "+
-			"of the roll's keepers are away (see `meridian status`): %w", err)
+		return identity{}, err
 	}
-	who.Node = ids[0]
+	who.Node = id
+	who.Proposed = first
 	who.TakenIn = c.Fence.Generation
 	who.JoinedLayout = wasLaidOut(nodes)
-	if len(nodes) == 0 {
-		who.Proposed = &metapb.Region{
-			Id: ids[1], RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1},
-			Peers: []*metapb.Peer{{Id: ids[2], StoreId: who.Node}},
-		}
-	}
 	return who, saveIdentity(d, who)
 }
 
@@ -246,8 +223,7 @@ func saveNewRange(d *engine.Disk, s rangedesc.Descriptor) {
 	r.saveProgress(d)
 }
 
-// bootstrap gives a new cluster its first range. Several nodes may try at once, and the coordinator
-// takes one.
+// bootstrap gives a new cluster its first range.
 func (s *server) bootstrap(
 	ctx context.Context, c *coord.Leader, d *engine.Disk, who *identity, done bool,
 ) error {
@@ -259,25 +235,11 @@ func (s *server) bootstrap(
 	if who.Proposed == nil {
 		return nil
 	}
-	if err := c.Bootstrap(ctx, s.describe(*who), who.Proposed); err != nil {
-		return err
-	}
-	if c.Fence.Generation > 1 {
-		// The coordinator may have forgotten the nodes that hold the data. A new range would then
-		// serve all their keys as empty.
-		slog.Warn("a recovered or restored cluster takes no first range, so this node is empty: "+
-			protocol.FirstRangeRemedy, "node", who.Node)
-		who.Proposed = nil
-		return saveIdentity(d, *who)
-	}
-	taken, err := coord.Call(ctx, c.PD.GetRegionByID, &pdpb.GetRegionByIDRequest{
-		Header:   c.LookupHeader(),
-		RegionId: who.Proposed.Id,
-	})
+	isTaken, err := c.OfferFirstRange(ctx, s.describe(*who), who.Proposed)
 	if err != nil {
 		return err
 	}
-	if taken.Region.GetId() == who.Proposed.Id {
+	if isTaken {
 		saveNewRange(d, rangedesc.Descriptor{Region: who.Proposed})
 		who.TakenIn = 0
 	}
@@ -286,15 +248,7 @@ func (s *server) bootstrap(
 }
 
 func (c Config) describe(who identity) *metapb.Store {
-	node := &metapb.Store{
-		Id:             who.Node,
-		Address:        c.Addr,
-		Version:        protocolVersion,
-		StartTimestamp: c.Machine.Wall().Unix(),
-	}
-	for _, name := range slices.Sorted(maps.Keys(c.Labels)) {
-		node.Labels = append(node.Labels, &metapb.StoreLabel{Key: name, Value: c.Labels[name]})
-	}
+	node := coord.Describe(who.Node, c.Addr, c.Labels, c.Machine.Wall())
 	if who.LaidOut != "" {
 		node.Labels = append(node.Labels, &metapb.StoreLabel{
 			Key:   pdext.LayoutLabel,

@@ -7,10 +7,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/stampcheck"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // This file is the loop's side of package stampcheck: it holds back messages and votes until the

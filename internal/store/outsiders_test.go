@@ -7,7 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // The refusal comes before the write is proposed, so that its outcome is not left unknown.

@@ -9,9 +9,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/model"
 )
 

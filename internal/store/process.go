@@ -7,7 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/countersign"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -39,7 +39,7 @@ type process struct {
 	background    sync.WaitGroup
 	backgroundCtx context.Context
 
-	coordinator *coord.Client
+	coordinator *calls.Client
 	mesh        *link.Mesh
 	volume      *engine.Volume
 	// kv is the service to clients.

@@ -8,8 +8,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 func TestRawKeysAreDroppedOnlyOnceNoNodeCanWriteThem(t *testing.T) {
@@ -31,7 +32,8 @@ func TestANodePlansNoSplitAtALongRawKey(t *testing.T) {
 	var coordinator *coord.Leader
 	c.hostOf(1).inspect(func(n *node) { coordinator = n.coordinator.Leader() })
 	region := c.routeTo(testKey(0)).Region
-	_, err := coordinator.PlanSplit(t.Context(), region, 1, [][]byte{[]byte("accounts/5000")})
+	_, err := calls.PlanSplit(t.Context(), coordinator, region, 1,
+		[][]byte{[]byte("accounts/5000")})
 	if err == nil || !strings.Contains(err.Error(), "not an encoded key") {
 		t.Errorf("a split at a raw key is planned, with the error %v", err)
 	}

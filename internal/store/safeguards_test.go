@@ -12,7 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -238,7 +238,7 @@ func TestASearchForTheLeaderLeavesOtherCallsOnTheSessionsPath(t *testing.T) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	var coordinator *coord.Client
+	var coordinator *calls.Client
 	c.hosts[0].inspect(func(n *node) { coordinator = n.coordinator })
 	found, err := coordinator.FindLeader(t.Context())
 	if err != nil {

@@ -7,8 +7,9 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // A process may be killed after it has been granted an incarnation, and before it has written its
@@ -79,7 +80,7 @@ func (s *server) findUnused(
 	}
 	// The answer may never have reached that run. Asking in its name returns the same grant.
 	request := pdext.Claim{Incarnation: incarnation.Incarnation{Run: last.Run}}
-	reply, err := c.Register(ctx, s.describe(st.who), request)
+	reply, err := calls.Register(ctx, c, s.describe(st.who), request)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/lanes"
@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rollkeeper"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // Config says who and where a storage node is, and what its disk can do.
@@ -74,7 +75,7 @@ func (c Config) dialer(expect trust.Role) port.Dialer {
 // old, or another process supersedes this one, the server starts a new node.
 type server struct {
 	Config
-	coordinator *coord.Client
+	coordinator *calls.Client
 	ranges      *ranges
 	kv          kvapi.Service
 	recovery    recoveryReader
@@ -105,7 +106,7 @@ var ErrRemoved = coord.ErrRemoved
 func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
 
 func newServer(config Config) *server {
-	s := &server{Config: config, coordinator: coord.New(config.dialer(trust.Member),
+	s := &server{Config: config, coordinator: calls.NewClient(config.dialer(trust.Member),
 		config.Coordinators), ranges: new(ranges), exitOnFault: engine.ExitProcess}
 	s.keeper = rollkeeper.New(config.Identity, config.Machine, whoseDatabase)
 	return s

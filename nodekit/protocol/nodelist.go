@@ -1,6 +1,10 @@
 package protocol
 
 import (
+	"cmp"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,7 +17,7 @@ const (
 )
 
 // ListVersion is a hash of the list of storage nodes, without their times of last heartbeat. The
-// zero value stands for none. See package nodelist.
+// zero value stands for none.
 type ListVersion [16]byte
 
 // AppendListVersion adds to GetAllStores the version that the caller has, or that it gets.
@@ -37,4 +41,36 @@ func MarkOnlyChanges(r *pdpb.GetAllStoresResponse) {
 // HasOnlyChanges says whether MarkOnlyChanges was applied.
 func HasOnlyChanges(r *pdpb.GetAllStoresResponse) bool {
 	return tuple.Read(r.XXX_unrecognized, onlyChangesField)
+}
+
+// NodeList is a caller's copy of the list of nodes. The zero value has none yet.
+type NodeList struct {
+	// Stores is never modified. A time of last heartbeat is as of when that node was last sent.
+	Stores  []*metapb.Store
+	version ListVersion
+}
+
+// Request asks for what the copy lacks. PD and release 0.1.1 answer with the whole list.
+func (c NodeList) Request(header *pdpb.RequestHeader) *pdpb.GetAllStoresRequest {
+	known := AppendListVersion(nil, c.version)
+	return &pdpb.GetAllStoresRequest{Header: header, XXX_unrecognized: known}
+}
+
+// With returns the list that the answer to this copy's Request describes.
+func (c NodeList) With(answer *pdpb.GetAllStoresResponse) NodeList {
+	next := NodeList{Stores: answer.Stores, version: ListVersionIn(answer.XXX_unrecognized)}
+	if !HasOnlyChanges(answer) {
+		return next
+	}
+	next.Stores = slices.Clone(c.Stores)
+	for _, store := range answer.Stores {
+		at, isListed := slices.BinarySearchFunc(next.Stores, store.Id,
+			func(s *metapb.Store, id uint64) int { return cmp.Compare(s.Id, id) })
+		if isListed {
+			next.Stores[at] = store
+		} else {
+			next.Stores = slices.Insert(next.Stores, at, store)
+		}
+	}
+	return next
 }

@@ -129,34 +129,3 @@ func (l *List) changedSince(known protocol.ListVersion) (changed []uint64, isKno
 }
 
 func compareID(store *metapb.Store, id uint64) int { return cmp.Compare(store.Id, id) }
-
-// Copy is a caller's list. The zero value has none yet.
-type Copy struct {
-	// Stores is never modified. A time of last heartbeat is as of when that node was last sent.
-	Stores  []*metapb.Store
-	version protocol.ListVersion
-}
-
-// Request asks for what the copy lacks. PD and release 0.1.1 answer with the whole list.
-func (c Copy) Request(header *pdpb.RequestHeader) *pdpb.GetAllStoresRequest {
-	known := protocol.AppendListVersion(nil, c.version)
-	return &pdpb.GetAllStoresRequest{Header: header, XXX_unrecognized: known}
-}
-
-// With returns the list that the answer to this copy's Request describes.
-func (c Copy) With(answer *pdpb.GetAllStoresResponse) Copy {
-	next := Copy{Stores: answer.Stores, version: protocol.ListVersionIn(answer.XXX_unrecognized)}
-	if !protocol.HasOnlyChanges(answer) {
-		return next
-	}
-	next.Stores = slices.Clone(c.Stores)
-	for _, store := range answer.Stores {
-		at, isListed := slices.BinarySearchFunc(next.Stores, store.Id, compareID)
-		if isListed {
-			next.Stores[at] = store
-		} else {
-			next.Stores = slices.Insert(next.Stores, at, store)
-		}
-	}
-	return next
-}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func someStores(count int) (stores []*metapb.Store) {
@@ -21,7 +23,7 @@ func someStores(count int) (stores []*metapb.Store) {
 }
 
 // fetch passes the answer through its encoding, and also returns how many nodes it had.
-func fetch(t testing.TB, from *List, have Copy) (_ Copy, sent int) {
+func fetch(t testing.TB, from *List, have protocol.NodeList) (_ protocol.NodeList, sent int) {
 	encoded, _ := from.Answer(have.Request(nil)).Marshal()
 	answer := new(pdpb.GetAllStoresResponse)
 	if err := answer.Unmarshal(encoded); err != nil {
@@ -35,7 +37,7 @@ func TestEveryCallerEndsWithTheLeadersList(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	stores := someStores(10)
 	var list *List
-	copies := make([]Copy, 10)
+	copies := make([]protocol.NodeList, 10)
 	for range 5000 {
 		changed := &metapb.Store{Id: random.Uint64N(30), Address: fmt.Sprint(random.IntN(2))}
 		at, isListed := slices.BinarySearchFunc(stores, changed.Id, compareID)
@@ -61,7 +63,7 @@ func TestEveryCallerEndsWithTheLeadersList(t *testing.T) {
 }
 
 func TestOnlyChangesAreSentEvenByANewLeader(t *testing.T) {
-	have, _ := fetch(t, Next(nil, someStores(100)), Copy{})
+	have, _ := fetch(t, Next(nil, someStores(100)), protocol.NodeList{})
 	stores := someStores(100)
 	stores[3].LastHeartbeat = 1
 	successor := Next(nil, stores)
@@ -78,10 +80,10 @@ func TestOnlyChangesAreSentEvenByANewLeader(t *testing.T) {
 func BenchmarkAThousandNodes(b *testing.B) {
 	stores := someStores(1000)
 	list := Next(nil, stores)
-	current, _ := fetch(b, list, Copy{})
+	current, _ := fetch(b, list, protocol.NodeList{})
 	for name, work := range map[string]func(){
 		"build":     func() { Next(list, stores) },
-		"whole":     func() { _, _ = list.Answer(Copy{}.Request(nil)).Marshal() },
+		"whole":     func() { _, _ = list.Answer(protocol.NodeList{}.Request(nil)).Marshal() },
 		"unchanged": func() { _, _ = list.Answer(current.Request(nil)).Marshal() },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/link"
@@ -26,7 +26,7 @@ import (
 type Config struct {
 	Self        uint64
 	Now         func() time.Duration
-	Coordinator *coord.Client
+	Coordinator *calls.Client
 	Mesh        *link.Mesh
 	// KV and Ranges answer for the ranges that the node leads.
 	KV          kvapi.Service

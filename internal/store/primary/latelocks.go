@@ -7,9 +7,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // This file carries a question from the node that has an old lock to the node that leads the range

@@ -14,8 +14,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 

@@ -37,8 +37,9 @@ import (
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // ResumeTimeout is how long a peer's messages wait for a check. It is well below the silence
@@ -117,16 +118,16 @@ func (c *Checker) Fetch(
 		return theirs, ErrCutOff // That became known while this check waited.
 	}
 	leader := c.Coordinator.Leader()
-	var calls errgroup.Group
-	calls.Go(func() error {
-		own, err := leader.Holding(ctx, c.Self)
+	var lookups errgroup.Group
+	lookups.Go(func() error {
+		own, err := calls.Holding(ctx, leader, c.Self)
 		if err != nil {
 			return err
 		}
 		return c.checkOwnHolding(own)
 	})
-	holding, err := leader.Holding(ctx, peer)
-	return holding, errors.Join(err, calls.Wait())
+	holding, err := calls.Holding(ctx, leader, peer)
+	return holding, errors.Join(err, lookups.Wait())
 }
 
 // Check returns nil once both nodes have passed. The question has the peer's stamp, or is

@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
@@ -33,7 +32,7 @@ type node struct {
 	halt func()
 
 	members *members
-	listed  nodelist.Copy
+	listed  protocol.NodeList
 	// digest is nil until the node has reported everything once. It describes digestEra.
 	digest    *rangemap.Digest
 	digestEra era

@@ -10,8 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -58,7 +57,7 @@ func (c *Leader) untilSuccessor(
 ) (successor *Leader) {
 	ctx, cancel := context.WithCancel(ctx)
 	members := c.group
-	if c.Fence == (leadership.Fence{}) {
+	if c.Fence == (model.Fence{}) {
 		members = nil // PD holds no polls.
 	}
 	var polls sync.WaitGroup
@@ -81,7 +80,7 @@ func (c *Leader) untilSuccessor(
 func (c *Leader) pollUntilLeading(ctx context.Context, addr string) *pdpb.GetMembersResponse {
 	request := &pdpb.GetMembersRequest{Header: c.FencedHeader(c.Fence)}
 	for {
-		began := c.dialer.Machine.Now()
+		began := c.config.Now()
 		pd, err := c.client(addr)
 		if err != nil {
 			return nil
@@ -94,7 +93,7 @@ func (c *Leader) pollUntilLeading(ctx context.Context, addr string) *pdpb.GetMem
 		if err == nil && ours && c.Fence.Before(fence) && addrOf(answer.Leader) != "" {
 			return answer
 		}
-		if !machine.Sleep(ctx, pollPause-(c.dialer.Machine.Now()-began)) || ctx.Err() != nil {
+		if !sleep(ctx, pollPause-(c.config.Now()-began)) || ctx.Err() != nil {
 			return nil
 		}
 	}

@@ -1,4 +1,4 @@
-package coord
+package calls
 
 import (
 	"bytes"
@@ -16,18 +16,19 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
 
 // A new connection has the same counters as any other new one, so it stands for one that has been
 // put back. It is sent the very bytes with which the coordinator answered the other branch.
 func TestALateAnswerOfTheCoordinatorPassesForNoOtherCall(t *testing.T) {
-	for name, call := range map[string]func(*Leader) error{
-		"GetStore": func(c *Leader) error {
-			_, err := c.Holding(t.Context(), 1)
+	for name, call := range map[string]func(*coord.Leader) error{
+		"GetStore": func(c *coord.Leader) error {
+			_, err := Holding(t.Context(), c, 1)
 			return err
 		},
-		"Tso": func(c *Leader) error {
-			_, err := c.timestamp(t.Context())
+		"Tso": func(c *coord.Leader) error {
+			_, err := takeTimestamp(t.Context(), c)
 			return err
 		},
 	} {
@@ -67,7 +68,7 @@ func replay(tape io.Reader, caller net.Conn) {
 }
 
 // callOver makes a node's call on a connection of its own, and waits until serve has ended.
-func callOver(t *testing.T, call func(*Leader) error, serve func(net.Conn)) error {
+func callOver(t *testing.T, call func(*coord.Leader) error, serve func(net.Conn)) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	labtest.Must(t, err)
 	served := make(chan struct{})
@@ -80,12 +81,10 @@ func callOver(t *testing.T, call func(*Leader) error, serve func(net.Conn)) erro
 			conn.Close()
 		}
 	}()
-	c := New(port.Dialer{Machine: seeded.Client()}, nil)
-	defer c.Close()
-	pd, err := c.client(listener.Addr().String())
+	conn, err := dial(port.Dialer{Machine: seeded.Client()}, listener.Addr().String())
 	labtest.Must(t, err)
-	c.use(&Leader{Client: c, PD: pd})
-	return call(c.Leader())
+	defer conn.Close()
+	return call(&coord.Leader{PD: pdpb.NewPDClient(conn)})
 }
 
 func serveAgreeably(t *testing.T) (addr string) {
@@ -115,14 +114,14 @@ func (*agreeableCoordinator) Tso(stream pdpb.PD_TsoServer) error {
 
 func TestTheNonceOfACallIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []mutant.Mutant{
-		{File: "internal/store/coord/client.go", Says: "GetStore was sent",
+		{File: "internal/store/calls/calls.go", Says: "GetStore was sent",
 			Old: "nonce.InCalls()", New: "nonce.InCalls()[:0]"},
 		{File: "internal/port/servers.go", Says: "Tso was sent",
 			Old: "nonce.Echo()...", New: "nonce.Echo()[:1]..."},
 	} {
 		t.Run(m.Says, func(t *testing.T) {
 			t.Parallel()
-			m.CaughtBy(t, "./internal/store/coord", "^TestALateAnswerOfTheCoordinator")
+			m.CaughtBy(t, "./internal/store/calls", "^TestALateAnswerOfTheCoordinator")
 		})
 	}
 }

@@ -35,7 +35,7 @@ func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mu.Lock()
-	addrs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.seeds, c.members))))
+	addrs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.config.Seeds, c.members))))
 	c.mu.Unlock()
 	namings := make(chan leaderReply, len(addrs))
 	for _, addr := range addrs {
@@ -60,10 +60,10 @@ func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
 	own := c.Joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
 	if own == 0 && theirs == 0 {
-		c.choice.Failed(addr)
+		c.config.Choice.Failed(addr)
 	} else if own == 0 && err == nil && theirs != c.OnDisk.Load() {
-		err = c.choice.Vote(ctx, addr, theirs, false)
-		own = c.choice.Chosen()
+		err = c.config.Choice.Vote(ctx, addr, theirs, false)
+		own = c.config.Choice.Chosen()
 	}
 	if err == nil && own != 0 && theirs != own {
 		err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: "+

@@ -1,4 +1,4 @@
-package coord
+package calls
 
 import (
 	"context"
@@ -9,24 +9,21 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/coord"
 )
-
-// OracleInterval is how often a node reads the oracle's time. It is the longest that a jump of the
-// node's own steady clock goes uncorrected while the coordinator answers.
-const OracleInterval = pdext.OracleInterval
 
 // FollowOracle keeps a recent timestamp at hand, so that writes go on if the node is cut off.
 func (c *Client) FollowOracle(ctx context.Context) {
 	for {
 		err := c.Issued.Refresh(ctx)
-		if !machine.Sleep(ctx, maxRetryPause) {
+		if !machine.Sleep(ctx, coord.MaxRetryPause) {
 			return
 		}
 		if err != nil {
 			continue
 		}
 		select {
-		case <-time.After(OracleInterval - maxRetryPause):
+		case <-time.After(pdext.OracleInterval - coord.MaxRetryPause):
 		case <-c.Issued.Marked():
 		case <-ctx.Done():
 			return
@@ -34,11 +31,10 @@ func (c *Client) FollowOracle(ctx context.Context) {
 	}
 }
 
-// timestamp takes one timestamp with PD's own call, so that it works under PD too.
-func (c *Client) timestamp(ctx context.Context) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+// takeTimestamp uses PD's own call, so that it works under PD too.
+func takeTimestamp(ctx context.Context, leader *coord.Leader) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, coord.CallTimeout)
 	defer cancel()
-	leader := c.Leader()
 	stream, err := leader.PD.Tso(ctx)
 	if err != nil {
 		return 0, err

@@ -1,6 +1,6 @@
 // Package coord is a storage node's client for the coordinator. It finds the leader and a way to
-// it (detour.go), moves to each successor (follow.go), keeps the oracle's time (oracle.go), and
-// makes the calls that need nothing of the node's replicas.
+// it (detour.go), moves to each successor (follow.go), and makes the calls by which a node joins
+// (join.go) and the others that need nothing of its replicas.
 package coord
 
 import (
@@ -18,29 +18,19 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/api/nodelist"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/nonce"
-	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/port"
-	"github.com/ledgerline/meridian/internal/store/kvapi"
-	"github.com/ledgerline/meridian/internal/store/rangedesc"
-	"github.com/ledgerline/meridian/internal/store/wire"
-	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
+	// CallTimeout bounds a call to a member.
 	CallTimeout = 2 * time.Second
 	// registerTimeout is longer, because nodes register one at a time, and hundreds may start
 	// together.
 	registerTimeout = 10 * time.Second
 	// The pause before looking for a leader again doubles between these.
 	minRetryPause = 50 * time.Millisecond
-	maxRetryPause = time.Second
+	MaxRetryPause = time.Second
 	// quietFailures is how many tries in a row may fail before it is worth a warning.
 	quietFailures = 7
 )
@@ -66,11 +56,33 @@ func (f fatal) Unwrap() error { return f.error }
 
 func isFinal(err error) bool { return errors.As(err, new(fatal)) || errors.Is(err, ErrRemoved) }
 
+// Config says how a Client reaches the members.
+type Config struct {
+	// Seeds are the addresses that are asked first.
+	Seeds []string
+	// Dial returns a connection to a member, which must connect again by itself after a failure.
+	Dial func(addr string) (*grpc.ClientConn, error)
+	// Now is a steady clock.
+	Now func() time.Duration
+	// Choice may be nil if Client.Joined is set before the first search for a leader.
+	Choice ClusterChoice
+}
+
+// ClusterChoice decides which cluster a node joins, since another may answer at one of its seeds.
+// The client module's fastlane.ClusterChoice is one.
+type ClusterChoice interface {
+	// Failed notes that a seed has named no cluster.
+	Failed(addr string)
+	// Vote notes a seed's cluster, and waits for the choice.
+	Vote(ctx context.Context, addr string, cluster uint64, unproven bool) error
+	// Chosen is 0 until the choice is made.
+	Chosen() uint64
+}
+
 // Client is the node's client for the coordinator group, which may be Meridian or PD. It finds
 // the leader among the members, and is safe for concurrent use.
 type Client struct {
-	dialer port.Dialer
-	seeds  []string
+	config Config
 	// Holders maps node IDs to certificate names, which never change once they are bound.
 	Holders sync.Map
 	// Joined is the cluster's ID, once the node has joined it. A member of another cluster is then
@@ -79,9 +91,6 @@ type Client struct {
 	Joined atomic.Uint64
 	// Until then, the seeds' choice decides, unless a member is of the cluster that the disk names.
 	OnDisk atomic.Uint64
-	choice *fastlane.ClusterChoice
-	// Issued knows how far the oracle's time has come.
-	Issued *kvapi.Issued
 
 	mu sync.Mutex
 	// members is the members' addresses as last heard, and conns has connections to them and to the
@@ -90,7 +99,7 @@ type Client struct {
 	conns   map[string]*grpc.ClientConn
 	latest  *Leader
 	// listed is the storage nodes as last listed.
-	listed nodelist.Copy
+	listed protocol.NodeList
 }
 
 // Leader is a way to call a member that was named as the leader.
@@ -100,23 +109,16 @@ type Leader struct {
 	Cluster uint64
 	PD      pdpb.PDClient
 	// Fence is the one under which that member was named, and is zero for PD.
-	Fence leadership.Fence
+	Fence model.Fence
 	// group is the members' addresses at that time.
 	group []string
 	// Via is the member that pd calls. It is addr, unless the node cannot reach the leader.
 	Via string
 }
 
-// New returns a client that first asks the members at the seeds' addresses.
-func New(dialer port.Dialer, seeds []string) *Client {
-	c := &Client{
-		dialer: dialer,
-		seeds:  seeds,
-		choice: fastlane.NewClusterChoice(seeds),
-		conns:  map[string]*grpc.ClientConn{},
-	}
-	c.Issued = kvapi.NewIssued(dialer.Machine.Now, c.timestamp)
-	return c
+// New returns a client, which connects when it is first used.
+func New(config Config) *Client {
+	return &Client{config: config, conns: map[string]*grpc.ClientConn{}}
 }
 
 // Close ends all connections.
@@ -137,8 +139,7 @@ func (c *Client) client(addr string) (pdpb.PDClient, error) {
 		return nil, errClosed
 	}
 	if c.conns[addr] == nil {
-		options := append(nonce.InCalls(), port.PromptRedial())
-		conn, err := c.dialer.GRPC(addr, options...)
+		conn, err := c.config.Dial(addr)
 		if err != nil {
 			return nil, err
 		}
@@ -202,7 +203,7 @@ func (c *Client) Retry(
 	ctx context.Context, cluster uint64, work func(*Leader) error,
 ) error {
 	for failures := 0; ; failures++ {
-		began := c.dialer.Machine.Now()
+		began := c.config.Now()
 		leader, err := c.FindLeader(ctx)
 		if err == nil && cluster != 0 && leader.Cluster != cluster {
 			return fmt.Errorf("the data directory belongs to cluster %d, "+
@@ -215,7 +216,7 @@ func (c *Client) Retry(
 			c.use(leader)
 			cluster = leader.Cluster
 			err = work(leader)
-			if c.dialer.Machine.Now()-began > 2*CallTimeout {
+			if c.config.Now()-began > 2*CallTimeout {
 				failures = 0
 			}
 		}
@@ -226,8 +227,8 @@ func (c *Client) Retry(
 			slog.Warn("waiting for the coordinator",
 				"why", strings.ReplaceAll(err.Error(), "\n", ": "))
 		}
-		pause := min(minRetryPause<<min(failures, quietFailures), maxRetryPause)
-		if !machine.Sleep(ctx, pause/2+rand.N(pause/2)) {
+		pause := min(minRetryPause<<min(failures, quietFailures), MaxRetryPause)
+		if !sleep(ctx, pause/2+rand.N(pause/2)) {
 			return context.Cause(ctx)
 		}
 	}
@@ -269,7 +270,7 @@ func (c *Leader) Header() *pdpb.RequestHeader {
 }
 
 // FencedHeader is for a report or a heartbeat, which says what fence the node has stored.
-func (c *Leader) FencedHeader(known leadership.Fence) *pdpb.RequestHeader {
+func (c *Leader) FencedHeader(known model.Fence) *pdpb.RequestHeader {
 	header := c.Header()
 	protocol.SetKnownFence(header, known)
 	return header
@@ -290,7 +291,7 @@ func (c *Leader) ListNodes(ctx context.Context) ([]*metapb.Store, error) {
 // ListNodesSince fetches what a copy of the list lacks. Only for an empty copy are all the times of
 // last heartbeat up to date.
 func (c *Leader) ListNodesSince(
-	ctx context.Context, known nodelist.Copy,
+	ctx context.Context, known protocol.NodeList,
 ) ([]*metapb.Store, error) {
 	answer, err := Call(ctx, c.PD.GetAllStores, known.Request(c.Header()))
 	if err != nil && !errors.Is(err, ErrNotBootstrapped) {
@@ -317,109 +318,29 @@ func (c *Leader) AllocIDs(ctx context.Context, count int) (ids []uint64, err err
 	return ids, nil
 }
 
-// IdBound returns a number that is above every ID so far, and below the later ones.
-func (c *Leader) IdBound(ctx context.Context) (uint64, error) {
-	request := &pdpb.AllocIDRequest{Header: c.Header()}
-	pdext.AskForBound(request.Header)
-	answer, err := Call(ctx, c.PD.AllocID, request)
-	return answer.GetId(), err
-}
-
-// Bootstrap succeeds whether this node or another was first.
-func (c *Leader) Bootstrap(
-	ctx context.Context, node *metapb.Store, first *metapb.Region,
-) error {
-	_, err := Call(ctx, c.PD.Bootstrap, &pdpb.BootstrapRequest{
-		Header: c.Header(),
-		Store:  node,
-		Region: first,
-	})
-	if errors.Is(err, errBootstrapped) {
-		return nil
-	}
-	return err
-}
-
-// Register returns the grant that the claim asks for, which is zero under PD.
-func (c *Leader) Register(
-	ctx context.Context, node *metapb.Store, claim pdext.Claim,
-) (got pdext.RegistrationReply, err error) {
-	r := pdext.Registration{Store: node, Claim: claim, MaxFormatLevel: version.MaxFormatLevel}
-	answer, err := Call(ctx, c.PD.PutStore, r.Encode(c.Header()))
-	if err != nil {
-		return got, err
-	}
-	if _, fenced := protocol.FenceOf(answer.Header); fenced {
-		return pdext.DecodeRegistrationReply(answer), nil
-	}
-	// PD knows no way to reserve a layout's IDs but to hand them all out.
-	for floor := protocol.JoinOf(node).IDFloor; floor > 0; {
-		if ids, err := c.AllocIDs(ctx, 1); err != nil || ids[0] > floor {
-			return got, err
-		}
-	}
-	return got, nil
-}
-
-// Holding returns what the coordinator remembers of a registered node's incarnations.
-func (c *Leader) Holding(ctx context.Context, node uint64) (pdext.Holding, error) {
-	answer, err := Call(ctx, c.PD.GetStore, &pdpb.GetStoreRequest{
-		Header:  c.Header(),
-		StoreId: node,
-	})
-	if err != nil {
-		return pdext.Holding{}, err
-	}
-	return pdext.HoldingIn(answer.XXX_unrecognized), nil
-}
-
-// PlanSplit gets the IDs for a split at these bounds. Every split comes this way, whoever chose
-// them. Their length is not checked when the split is applied, because replicas of an earlier
-// version would apply what this one refused.
-func (c *Leader) PlanSplit(
-	ctx context.Context, region *metapb.Region, node uint64, bounds [][]byte,
-) (rangedesc.Change, error) {
-	change := rangedesc.Change{
-		Kind:  rangedesc.Split,
-		Epoch: region.RegionEpoch,
-		Peer:  rangedesc.Descriptor{Region: region}.PeerOn(node),
-	}
-	for _, bound := range bounds {
-		if len(bound) > rangemap.MaxKeyBytes {
-			return change, fmt.Errorf("a range's bound may have %d bytes, not %d: "+
-				"give a shorter key", rangemap.MaxKeyBytes, len(bound))
-		}
-		if err := rangemap.CheckNewBound(bound); err != nil {
-			return change, err
-		}
-	}
+// SplitIDs returns the IDs of the ranges that a split at so many keys makes, and of their replicas.
+func (c *Leader) SplitIDs(
+	ctx context.Context, region *metapb.Region, keys int,
+) ([]*pdpb.SplitID, error) {
 	answer, err := Call(ctx, c.PD.AskBatchSplit, &pdpb.AskBatchSplitRequest{
 		Header:     c.Header(),
 		Region:     region,
-		SplitCount: uint32(len(bounds)),
+		SplitCount: uint32(keys),
 	})
 	if err != nil {
-		return change, err
+		return nil, err
 	}
-	if len(answer.Ids) != len(bounds) {
-		return change, fmt.Errorf("asked for the IDs of %d ranges, and got %d",
-			len(bounds), len(answer.Ids))
+	if len(answer.Ids) != keys {
+		return nil, fmt.Errorf("asked for the IDs of %d ranges, and got %d", keys, len(answer.Ids))
 	}
-	for i, ids := range answer.Ids {
-		change.Pieces = append(change.Pieces, rangedesc.Piece{
-			Start:   bounds[i],
-			ID:      ids.NewRegionId,
-			PeerIDs: ids.NewPeerIds,
-		})
-	}
-	// No replica could apply a larger one, and nothing else bounds the keys of an operator's split.
-	return change, wire.CheckChangeSize(wire.EncodeJSON(change))
+	return answer.Ids, nil
 }
 
-func (c *Leader) ReportHeader(known leadership.Fence, unchecked bool) *pdpb.RequestHeader {
-	header := c.FencedHeader(known)
-	if unchecked {
-		protocol.MarkUnchecked(header)
+// sleep says whether ctx has outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
 	}
-	return header
+	return ctx.Err() == nil
 }

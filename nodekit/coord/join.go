@@ -1,0 +1,105 @@
+package coord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/nodekit/protocol"
+)
+
+// A node joins in three steps, and writes the result of each to its disk before it takes the next,
+// so that a crash at any point is mended by starting again. It takes an ID (NewID). If the cluster
+// has no node yet, it offers the first range (OfferFirstRange). Then it registers with PutStore.
+
+// protocolVersion is the TiKV release that a node claims to be. It is the last one without joint
+// consensus, so PD sends only commands that the node knows.
+const protocolVersion = "4.0.0"
+
+// Describe begins the description with which a node registers.
+func Describe(id uint64, addr string, labels map[string]string, started time.Time) *metapb.Store {
+	node := &metapb.Store{
+		Id:             id,
+		Address:        addr,
+		Version:        protocolVersion,
+		StartTimestamp: started.Unix(),
+	}
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		node.Labels = append(node.Labels, &metapb.StoreLabel{Key: name, Value: labels[name]})
+	}
+	return node
+}
+
+// NodeAt returns the node that a list has at an address, or 0. After a restore the list may have an
+// earlier one there too.
+func NodeAt(nodes []*metapb.Store, addr string) (latest uint64) {
+	for _, node := range nodes {
+		if node.Address == addr && !protocol.IsGone(node) {
+			latest = max(latest, node.Id)
+		}
+	}
+	return latest
+}
+
+// NewID gives an empty disk the ID of its node. If the cluster's list of nodes is empty, it also
+// returns the range that the node must offer as the first.
+func (c *Leader) NewID(
+	ctx context.Context, nodes []*metapb.Store,
+) (id uint64, first *metapb.Region, err error) {
+	ids, err := c.AllocIDs(ctx, 3)
+	if err != nil {
+		return 0, nil, fmt.Errorf("this node has no ID yet, and may get none while over half "+
+			"of the roll's keepers are away (see `meridian status`): %w", err)
+	}
+	if len(nodes) == 0 {
+		first = &metapb.Region{
+			Id: ids[1], RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1},
+			Peers: []*metapb.Peer{{Id: ids[2], StoreId: ids[0]}},
+		}
+	}
+	return ids[0], first, nil
+}
+
+// OfferFirstRange says whether the node must create the range that it has offered. Several nodes
+// may try at once, and the coordinator takes one. The offer may be repeated.
+func (c *Leader) OfferFirstRange(
+	ctx context.Context, node *metapb.Store, first *metapb.Region,
+) (isTaken bool, err error) {
+	if err := c.Bootstrap(ctx, node, first); err != nil {
+		return false, err
+	}
+	if c.Fence.Generation > 1 {
+		// The coordinator may have forgotten the nodes that hold the data. A new range would then
+		// serve all their keys as empty.
+		slog.Warn("a recovered or restored cluster takes no first range, so this node is empty: "+
+			protocol.FirstRangeRemedy, "node", node.Id)
+		return false, nil
+	}
+	taken, err := Call(ctx, c.PD.GetRegionByID, &pdpb.GetRegionByIDRequest{
+		Header:   c.LookupHeader(),
+		RegionId: first.Id,
+	})
+	return err == nil && taken.Region.GetId() == first.Id, err
+}
+
+// Bootstrap succeeds whether this node or another was first.
+func (c *Leader) Bootstrap(
+	ctx context.Context, node *metapb.Store, first *metapb.Region,
+) error {
+	_, err := Call(ctx, c.PD.Bootstrap, &pdpb.BootstrapRequest{
+		Header: c.Header(),
+		Store:  node,
+		Region: first,
+	})
+	if errors.Is(err, errBootstrapped) {
+		return nil
+	}
+	return err
+}
