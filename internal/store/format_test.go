@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/version"
 )
@@ -91,7 +92,8 @@ func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {
 // Nothing in this release reads the number, so nothing else would miss it.
 func TestRelease011DoesNotTakeThisNodeForRelease010(t *testing.T) {
 	const lastCommandOf010 = 14
-	if told := new(process).meshConfig(nil).LastCommand; told <= lastCommandOf010 {
+	p := &process{coordinator: new(calls.Client)}
+	if told := p.meshConfig(nil).LastCommand; told <= lastCommandOf010 {
 		t.Errorf("a node that tells %d is spared the stamp checks of release 0.1.1", told)
 	}
 }
