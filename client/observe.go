@@ -12,6 +12,9 @@ type Observation struct {
 	Wait time.Duration
 	// RoundTrip is how long the attempt that succeeded took. It is zero if that is not known.
 	RoundTrip time.Duration
+	// Held is the part of RoundTrip for which the frontend had the batch, mostly to wait for its
+	// quorum check.
+	Held time.Duration
 	// Retries is how often the client had asked again before this answer came.
 	Retries int
 	// Err says why a relay's answer was refused, and then only Frontend is set. The client has left

@@ -88,6 +88,8 @@ func (s *socket) tryReceive(buffer []byte) (n int, ok bool) {
 	return int(size), errno == 0
 }
 
+func (s *socket) descriptor() int { return int(s.fd) }
+
 // noDescriptor is -1, with which every system call fails.
 const noDescriptor = ^uintptr(0)
 

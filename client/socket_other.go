@@ -37,3 +37,6 @@ func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
 
 // tryReceive finds nothing, since package net cannot read without waiting.
 func (s *socket) tryReceive([]byte) (n int, ok bool) { return 0, false }
+
+// descriptor is never called, since only a polled client has an EventLoop.
+func (s *socket) descriptor() int { return -1 }

@@ -9,7 +9,9 @@ import "time"
 // makes many calls at once, a Go timer is the cheaper. See journal/cheaper-client.md.
 type waker struct {
 	// fire is nil in a polled client, whose waker only keeps the time.
-	fire  func()
+	fire func()
+	// moved, if set, tells a polled client's EventLoop of each change of at.
+	moved func(at time.Duration)
 	timer *time.Timer
 	// alarm is made at its first use, and stays nil where there are none.
 	alarm *alarm
@@ -27,6 +29,9 @@ func newWaker(fire func()) waker {
 // set replaces the time at which to fire. maySleep says that the process may have nothing else to
 // do until then.
 func (w *waker) set(now, at time.Duration, maySleep bool) {
+	if at != w.at && w.moved != nil {
+		w.moved(at)
+	}
 	if at == w.at || w.fire == nil {
 		w.at = at
 		return
@@ -48,6 +53,9 @@ func (w *waker) set(now, at time.Duration, maySleep bool) {
 }
 
 func (w *waker) stop() {
+	if w.at != 0 && w.moved != nil {
+		w.moved(0)
+	}
 	switch {
 	case w.at == 0 || w.fire == nil: // Neither is set.
 	case w.usesAlarm:
