@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"runtime"
@@ -42,12 +43,14 @@ type networkFlags struct {
 }
 
 type benchAllCmd struct {
-	Events   []string      `placeholder:"EVENT" help:"What happens after the steady state has been measured, in this order."`
-	Duration time.Duration `default:"5s" help:"How long the steady state is measured."`
-	Hold     time.Duration `default:"10s" help:"How long a surge, a flood, a freeze, a storm or a dead zone lasts."`
-	Patience time.Duration `default:"30s" help:"How much longer an event may take, before the run ends."`
-	Profiles string        `type:"existingdir" placeholder:"DIR" help:"Save each server's CPU profile of each event here."`
-	Verbose  bool          `help:"Print a line for each second, and the warnings of the made-up storage nodes."`
+	Events    []string      `placeholder:"EVENT" help:"What happens after the steady state has been measured, in this order."`
+	Duration  time.Duration `default:"5s" help:"How long the steady state is measured."`
+	Hold      time.Duration `default:"10s" help:"How long a surge, a flood, a freeze, a storm or a dead zone lasts."`
+	Patience  time.Duration `default:"30s" help:"How much longer an event may take, before the run ends."`
+	Profiles  string        `type:"existingdir" placeholder:"DIR" help:"Save each server's CPU profile of each event here."`
+	Verbose   bool          `help:"Print a line for each second, and the warnings of the made-up storage nodes."`
+	Breakdown bool          `help:"Say where requests spent their waits, and what the slowest had in common. It needs the polled client, and 1 MB for a second of the target."`
+	Brief     bool          `help:"Print the report as one line, and no progress."`
 	cli.JSONFlag
 
 	Scale     *float64 `group:"The load" placeholder:"SHARE" help:"The share of the target that the sizes below default to: 1 on 32 cores, and less on fewer."`
@@ -59,7 +62,7 @@ type benchAllCmd struct {
 	Callers   *int     `group:"The load" placeholder:"N" help:"The callers in a storm of lookups. The target is 2500."`
 	Skew      float64  `group:"The load" default:"1" help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
 	Burst     float64  `group:"The load" default:"3" help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
-	Client    string   `group:"The load" default:"meridian" enum:"meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd."`
+	Client    string   `group:"The load" default:"auto" enum:"auto,meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd. auto is polled from 15000 requests a second for each core, and meridian below that."`
 	Workers   string   `group:"The load" type:"existingfile" placeholder:"FILE" help:"Run the gateways from this build of meridian-lab."`
 
 	Members     int          `group:"The servers" default:"3" help:"How many members the group has."`
@@ -75,7 +78,8 @@ func (c *benchAllCmd) Help() string {
 	return `Starts members, made-up storage nodes and gateways on this machine, measures the steady state, and then plays events.
 Every timestamp and route is checked. Waits are in ms, from when each request was due. 'quiet' is the p99 of the
 quieter half of the gateways. Memory and descriptors are the most that one server held. 'own lag' is the p99 of how
-late the generator sent requests + how late it read answers: past half of the p99, a row says GENERATOR-BOUND.
+late the generator made a request, sent it and read its answer: past a fifth of the p99, a row says GENERATOR-BOUND.
+'spells' counts the seconds in which a request waited for over 40 ms. --json has the waits of every second.
 
 Events: ` + strings.Join(everything.Events(1, true), ", ") + `.
 
@@ -95,6 +99,16 @@ Examples:
 func defaultScale() float64 {
 	share := min(float64(runtime.GOMAXPROCS(0))/targetCores, 1)
 	return share * share
+}
+
+// clientFor chooses the client as most programs run it, unless the generator could not keep up with
+// that. An event loop spins, which would flatter the waits of a light load.
+func clientFor(ratePerS float64) string {
+	const polledFromPerCore = 15_000
+	if ratePerS >= polledFromPerCore*float64(runtime.GOMAXPROCS(0)) {
+		return load.PolledClient
+	}
+	return load.OwnClient
 }
 
 func givenOr[T any](given *T, otherwise T) T {
@@ -119,6 +133,13 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 	if err != nil {
 		return config, err
 	}
+	if plan.Client == "auto" {
+		plan.Client = clientFor(plan.Rate)
+	}
+	if c.Breakdown && plan.Client != load.PolledClient {
+		return config, errors.New("--breakdown can trace only one client: add --client polled")
+	}
+	plan.KeepsTraces = c.Breakdown
 	plan.RouteRate = givenOr(c.RouteRate, plan.Rate/requestsPerLookup)
 	if c.Verbose {
 		plan.Watch = load.Progress(os.Stderr)
@@ -139,6 +160,9 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 		Load: plan, Progress: os.Stderr, Veth: c.Network.Veth, Sites: c.Network.Sites,
 		HidesZones: c.Network.HideZones,
 		Stores:     scaled(c.Stores, targetStores), Ranges: scaled(c.Ranges, targetRanges),
+	}
+	if c.Brief {
+		config.Progress = io.Discard
 	}
 	return config, config.Check()
 }
@@ -161,9 +185,12 @@ func (c *benchAllCmd) Run(ctx context.Context) error {
 	if len(report.Rows) == 0 {
 		return err
 	}
-	if c.JSON {
+	switch {
+	case c.JSON:
 		err = cmp.Or(err, cli.PrintJSON(report))
-	} else {
+	case c.Brief:
+		fmt.Println(report.Line())
+	default:
 		fmt.Print(report)
 	}
 	return cmp.Or(report.Err(), err)

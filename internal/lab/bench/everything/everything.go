@@ -139,7 +139,11 @@ func (r *run) measure(ctx context.Context, e event) (Row, error) {
 		row.to = time.Now()
 	}
 	row.Servers = meter.stop()
-	row.Span = load.Sum(load.Between(r.Timeline.All(), row.from, row.to))
+	moments := load.Between(r.Timeline.All(), row.from, row.to)
+	row.Span = load.Sum(moments)
+	row.BySecond = load.BySecond(moments)
+	row.Starts = load.Starts(moments)
+	row.Breakdown = load.BreakDown(moments)
 	row.IsUnfinished = err != nil
 	row.Elections = r.Term() - termBefore
 	return row, cmp.Or(err, awaitProfiles())

@@ -3,6 +3,7 @@ package everything
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,10 @@ type Report struct {
 type Row struct {
 	Event string `json:"event"`
 	load.Span
+	BySecond []load.Second `json:"by_second"`
+	// Starts is zero unless gateways were restarted, and Breakdown is nil without traces.
+	Starts    load.Spread     `json:"starts,omitzero"`
+	Breakdown *load.Breakdown `json:"breakdown,omitempty"`
 	// Elections counts the Raft terms that began, until the cluster had recovered.
 	Elections uint64   `json:"elections"`
 	Servers   []Server `json:"servers"`
@@ -53,6 +58,7 @@ func conditions(c Config) string {
 	if c.Cluster.TLS {
 		transport = "TLS"
 	}
+	transport += ", client " + c.Load.Client
 	if c.Load.FollowsFeed {
 		transport += ", route feed"
 	}
@@ -82,7 +88,7 @@ func short(value float64) string {
 	return fmt.Sprintf("%.3g", value)
 }
 
-// String is the report for people, in two or three lines for each event.
+// String is the report for people, in three lines for each event.
 func (r Report) String() string {
 	var out strings.Builder
 	fmt.Fprintln(&out, r.Conditions)
@@ -93,6 +99,7 @@ func (r Report) String() string {
 	fmt.Fprintf(&out, "set-up: join %.1f s, first reports %.1f s (%d MiB), connect %.1f s, "+
 		"%d elections\n", r.SetUp.JoinSeconds, r.SetUp.ReportSeconds, unloadedBytes>>20,
 		r.SetUp.ConnectSeconds, r.SetUp.Elections)
+	fmt.Fprintf(&out, "  p50 p90 p99 last, ms: gateways connected %v\n", r.SetUp.Connected)
 	for _, row := range r.Rows {
 		out.WriteString(row.String())
 	}
@@ -131,12 +138,76 @@ func (r Row) String() string {
 		fmt.Fprintf(&out, "routes %s/s, p99 %s, worst %s; ",
 			short(r.RoutesPerS), short(r.RouteP99Ms), short(r.RouteWorstMs))
 	}
-	fmt.Fprintf(&out, "%s cores, %d MiB, %d fds; own lag %s+%s", strings.Join(cores, "+"),
-		most.MemoryBytes>>20, most.OpenFiles, short(r.LagP99Ms), short(r.ReadLagP99Ms))
-	if r.IsGeneratorBound() {
-		out.WriteString(" GENERATOR-BOUND")
+	fmt.Fprintf(&out, "%s cores, %d MiB, %d fds; %s", strings.Join(cores, "+"),
+		most.MemoryBytes>>20, most.OpenFiles, r.ownLag())
+	if r.WorkersBusy > 0 {
+		fmt.Fprintf(&out, ", %.0f%% busy", 100*r.WorkersBusy)
 	}
-	return out.String() + "\n"
+	fmt.Fprintf(&out, "\n  worst seconds (p99/longest/longest own lag):")
+	for _, s := range r.worstSeconds() {
+		fmt.Fprintf(&out, " at %d s %s/%s/%s;",
+			s.Index, short(s.P99Ms), short(s.WorstMs), short(s.WorstOwnLagMs))
+	}
+	fmt.Fprintf(&out, " %d of %d over %d ms\n", r.spellSeconds(), len(r.BySecond), spellMs)
+	if r.Starts.LastMs > 0 {
+		fmt.Fprintf(&out, "  gateways started (p50 p90 p99 last): %v ms\n", r.Starts)
+	}
+	if r.Breakdown != nil {
+		out.WriteString(r.Breakdown.String())
+	}
+	return out.String()
+}
+
+func (r Row) ownLag() string {
+	if r.IsGeneratorBound() {
+		return "own lag " + short(r.OwnLagP99Ms) + " GENERATOR-BOUND"
+	}
+	return "own lag " + short(r.OwnLagP99Ms)
+}
+
+// spellMs is the longest that a request should wait while nothing fails.
+const spellMs = 40
+
+// spellSeconds counts the seconds in which some request waited longer than that.
+func (r Row) spellSeconds() (count int) {
+	for _, s := range r.BySecond {
+		if s.WorstMs > spellMs {
+			count++
+		}
+	}
+	return count
+}
+
+// worstSeconds returns the few with the longest waits, the worst first.
+func (r Row) worstSeconds() []load.Second {
+	const few = 3
+	sorted := slices.SortedFunc(slices.Values(r.BySecond), func(a, b load.Second) int {
+		return cmp.Compare(b.WorstMs, a.WorstMs)
+	})
+	return sorted[:min(few, len(sorted))]
+}
+
+// Line is the report in one line, for comparing many runs.
+func (r Report) Line() string {
+	var out strings.Builder
+	for _, row := range r.Rows {
+		fmt.Fprintf(&out, "%s p50 %s p99 %s max %s spells %d/%ds, %s, %s msg/s",
+			row.Event, short(row.P50Ms), short(row.P99Ms), short(row.WorstMs),
+			row.spellSeconds(), len(row.BySecond), row.ownLag(), short(row.MessagesPerS))
+		if row.RoutesPerS > 0 {
+			fmt.Fprintf(&out, ", routes p99 %s max %s",
+				short(row.RouteP99Ms), short(row.RouteWorstMs))
+		}
+		for _, figure := range row.Figures {
+			fmt.Fprintf(&out, ", %s %s %s", figure.Name, short(figure.Value), figure.Unit)
+		}
+		if row.IsUnfinished {
+			out.WriteString(", UNFINISHED")
+		}
+		out.WriteString(" | ")
+	}
+	fmt.Fprintf(&out, "%d wrong in %s", r.Violations, short(float64(r.Answered)))
+	return out.String()
 }
 
 // Err says why the run counts as failed, if it does.

@@ -43,6 +43,8 @@ type Moment struct {
 	Sent
 
 	counts *[seriesCount]waitCounts // Only for Plan.Watch.
+	time   WorkerTime
+	traces []Trace
 }
 
 // MomentLength is the time that a Moment covers.
@@ -127,6 +129,8 @@ func sumTicks(ticks []*tick) (*tick, error) {
 		sum.Overdue += t.Overdue
 		sum.Starting += t.Starting
 		sum.Sent.Add(t.Sent)
+		sum.Time.add(t.Time)
+		sum.Traces = append(sum.Traces, t.Traces...)
 		sum.Worst = max(sum.Worst, t.Worst)
 		sum.Timestamps = append(sum.Timestamps, t.Timestamps...)
 	}
@@ -173,6 +177,8 @@ func (m *merge) add(t *tick) {
 		WorstMs:    ms(t.Worst),
 		Starting:   t.Starting,
 		Sent:       t.Sent,
+		time:       t.Time,
+		traces:     t.Traces,
 	}
 	if m.keepTimeline {
 		m.result.Timeline = append(m.result.Timeline, moment)

@@ -41,20 +41,20 @@ func (w *worker) restart(order Order) {
 	w.scheduleMu.Lock()
 	stopped := w.gateways
 	w.gateways = make([]gateway, len(stopped))
-	w.sent = Sent{}
+	w.sent = sentMeter{}
 	w.scheduleMu.Unlock()
 	for _, g := range stopped {
 		g.close()
 	}
 	machine.Sleep(w.life, time.Until(order.Until))
 	for i := range stopped {
-		w.background.Go(func() { w.startGateway(i) })
+		w.background.Go(func() { w.startGateway(i, order.Until) })
 	}
 }
 
 // startGateway counts a gateway as started once it has had a route, and has been given a request
 // for a timestamp. That request is overdue until it is answered.
-func (w *worker) startGateway(i int) {
+func (w *worker) startGateway(i int, began time.Time) {
 	g, err := w.dial(w.life, w.share.Plan.Addrs, w)
 	for err != nil {
 		w.note(func(t *tick) { t.fail(err) })
@@ -68,6 +68,7 @@ func (w *worker) startGateway(i int) {
 	w.send(w.addRequest(time.Since(w.start), i))
 	w.scheduleMu.Unlock()
 	if w.share.Plan.Routes.Ranges == 0 || w.lookUp(g.(locator)) {
+		w.note(func(t *tick) { t.Starts.add(time.Since(began)) })
 		w.starting.Add(-1)
 	}
 }

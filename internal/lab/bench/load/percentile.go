@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -35,11 +36,13 @@ type Span struct {
 	RoutesPerS   float64 `json:"routes_per_s"`
 	RouteP99Ms   float64 `json:"route_p99_ms"`
 	RouteWorstMs float64 `json:"route_worst_ms"`
-	// LagP99Ms and ReadLagP99Ms are the generator's own part of the waits: how late it made
-	// requests, and how late it read their answers.
-	LagP99Ms     float64 `json:"lag_p99_ms"`
-	ReadLagP99Ms float64 `json:"read_lag_p99_ms"`
-	Errors       int64   `json:"errors"`
+	// OwnLagP99Ms is the generator's own part of a wait: how late it made the request, sent the
+	// batch and read the answer. Unless the clients are polled, it is only an estimate: the p99 of
+	// the first plus that of the last.
+	OwnLagP99Ms float64 `json:"own_lag_p99_ms"`
+	// WorkersBusy is the share of their time in which the workers of polled clients had work.
+	WorkersBusy float64 `json:"workers_busy,omitempty"`
+	Errors      int64   `json:"errors"`
 }
 
 // Sum sums up the waits that ended in some moments. The moments must have come from Plan.Watch,
@@ -49,7 +52,9 @@ func Sum(moments []Moment) (s Span) {
 		return s
 	}
 	s.Seconds = (time.Duration(len(moments)) * MomentLength).Seconds()
+	var spent WorkerTime
 	for _, m := range moments {
+		spent.add(m.time)
 		s.WorstMs = max(s.WorstMs, m.WorstMs)
 		s.PerS += float64(m.Count) / s.Seconds
 		s.MessagesPerS += float64(m.FirstAttempts+m.Extras) / s.Seconds
@@ -64,14 +69,41 @@ func Sum(moments []Moment) (s Span) {
 	s.RoutesPerS = float64(routes.TotalCount()) / s.Seconds
 	s.RouteP99Ms = percentileMs(routes, 99)
 	s.RouteWorstMs = percentileMs(routes, 100)
-	s.LagP99Ms = percentileMs(histogramOf(moments, lags), 99)
-	s.ReadLagP99Ms = percentileMs(histogramOf(moments, readLags), 99)
+	if busy := spent.Loop + spent.Goroutines; busy > 0 {
+		s.WorkersBusy = float64(busy) / float64(busy+spent.Idle)
+		s.OwnLagP99Ms = percentileMs(histogramOf(moments, ownLags), 99)
+	} else {
+		s.OwnLagP99Ms = percentileMs(histogramOf(moments, lags), 99) +
+			percentileMs(histogramOf(moments, readLags), 99)
+	}
 	return s
 }
 
-// IsGeneratorBound says that the generator's own delays may be over half of the p99 wait, which
-// then says little of the servers.
-func (s Span) IsGeneratorBound() bool { return s.LagP99Ms+s.ReadLagP99Ms > s.P99Ms/2 }
+// IsGeneratorBound says that the generator's own delays may be over a fifth of the p99 wait.
+func (s Span) IsGeneratorBound() bool { return s.OwnLagP99Ms > s.P99Ms/5 }
+
+// Second sums up the waits that ended in one second of a Span.
+type Second struct {
+	// Index counts from 0, at the start of the span.
+	Index   int     `json:"index"`
+	P99Ms   float64 `json:"p99_ms"`
+	WorstMs float64 `json:"worst_ms"`
+	// WorstOwnLagMs shows whether the generator itself stood still.
+	WorstOwnLagMs float64 `json:"worst_own_lag_ms"`
+}
+
+// BySecond shows the spells that the percentiles of a long span would hide.
+func BySecond(moments []Moment) (seconds []Second) {
+	for chunk := range slices.Chunk(moments, int(time.Second/MomentLength)) {
+		s := Sum(chunk)
+		var lagMs float64
+		for _, which := range []series{lags, readLags, ownLags} {
+			lagMs = max(lagMs, percentileMs(histogramOf(chunk, which), 100))
+		}
+		seconds = append(seconds, Second{len(seconds), s.P99Ms, s.WorstMs, lagMs})
+	}
+	return seconds
+}
 
 func histogramOf(moments []Moment, which series) *hdrhistogram.Histogram {
 	all := newHistogram()

@@ -27,7 +27,7 @@ import (
 // The clients that a gateway can use.
 const (
 	OwnClient    = "meridian"
-	PolledClient = "polled" // OwnClient with the option client.Polled.
+	PolledClient = "polled" // OwnClient, driven by its worker's event loop (eventloop.go).
 	StockClient  = "pd"
 )
 
@@ -56,6 +56,9 @@ type Plan struct {
 	// Stores, the nodes are real and ranges move, so a route need only hold its key.
 	Routes    reports.Layout
 	RouteRate float64
+
+	// KeepsTraces passes a sample of the requests of polled clients on to Watch, stage by stage.
+	KeepsTraces bool
 
 	// Transit is the time that a request may spend crossing the network. It does not count towards
 	// being overdue.

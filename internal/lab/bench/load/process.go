@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"sync"
 	"syscall"
@@ -47,7 +48,7 @@ func Work() error {
 	if err := unix.SetNonblock(unix.Stdout, true); err != nil {
 		return err
 	}
-	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil, false)
+	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil, true)
 }
 
 // makeCollectionsRare lets the heap grow to 1 GiB between garbage collections, or to one core's
@@ -66,15 +67,24 @@ func makeCollectionsRare() (ballast []byte) {
 	return ballast
 }
 
+// collectOnlyWhenFull keeps the heap's present goal, but ends the collections that Go starts every
+// two minutes whatever the heap holds. Those would stop all workers at the same moment.
+func collectOnlyWhenFull() {
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(goal)
+	debug.SetMemoryLimit(int64(goal[0].Value.Uint64()))
+	debug.SetGCPercent(-1)
+}
+
 // useHugePages marks the memory that the heap will grow into next, once a collection has freed it.
 // Each message touches another gateway's state, which with small pages misses the TLB every time.
 func useHugePages(bytes uint64) {
 	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // Without them it is only slower.
 }
 
-// work leaves the gateways open unless closesGateways is set. A process that is about to exit would
-// spend seconds on closing them, if their cluster is overloaded.
-func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, closesGateways bool) error {
+// work leaves the gateways open if it has the process to itself. A process that is about to
+// exit would spend seconds on closing them, if their cluster is overloaded.
+func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, ownsProcess bool) error {
 	input := json.NewDecoder(in)
 	reports := gob.NewEncoder(out)
 	var s share
@@ -110,12 +120,14 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, closesGat
 	if err != nil {
 		return reports.Encode(&tick{Counts: Counts{FirstError: err.Error()}})
 	}
-	if closesGateways {
-		defer w.close()
-	}
 	w.orders = orders
 	// The run then reuses the memory of the handshakes, and need not touch new pages.
 	runtime.GC()
+	if ownsProcess {
+		collectOnlyWhenFull()
+	} else {
+		defer w.close()
+	}
 	if err := reports.Encode(&tick{}); err != nil {
 		return err
 	}
@@ -229,7 +241,7 @@ func startHere(shared *highest, dial dialFunc) *child {
 	ticks, out := io.Pipe()
 	ended := make(chan error, 1)
 	go func() {
-		ended <- work(in, out, shared, dial, true)
+		ended <- work(in, out, shared, dial, false)
 		in.Close()
 		out.Close()
 	}()

@@ -92,7 +92,8 @@ func (c *workerSet) spawn(plan Plan, shared *highest) (spare []int, err error) {
 		}
 		*c = append(*c, worker)
 		s := share{Plan: plan, Index: i, Of: workers}
-		if len(plan.Worker) > 0 && len(cores) > workers && plan.Rate >= spinRate*float64(workers) {
+		spins := plan.Client == PolledClient || plan.Rate >= spinRate*float64(workers)
+		if len(plan.Worker) > 0 && len(cores) > workers && spins {
 			first := len(cores) - workers
 			s.Cores = cores[first+i : first+i+1]
 			spare = cores[:first]

@@ -30,13 +30,18 @@ const (
 	burstPart    = 0.2
 )
 
+func isInBurst(atS float64) bool {
+	periods := atS / burstPeriodS
+	return periods-math.Floor(periods) < burstPart
+}
+
 // surge is the present rate as a multiple of the mean.
 func (s *schedule) surge() float64 {
 	if s.burst == 0 {
 		return 1
 	}
 	lull := 1 / (burstPart*s.burst + 1 - burstPart)
-	if periods := s.due / burstPeriodS; periods-math.Floor(periods) < burstPart {
+	if isInBurst(s.due) {
 		return lull * s.burst
 	}
 	return lull

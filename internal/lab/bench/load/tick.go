@@ -24,6 +24,13 @@ type tick struct {
 	// lookup was due to its answer. ReadLags are samples of how long an answer that had arrived
 	// would have waited for its worker to read it.
 	QuietWaits, RouteWaits, ReadLags durations
+	// OwnLags are those of the traced requests. Polled clients have them in place of ReadLags.
+	OwnLags durations
+	// Starts run from when the fleet began to connect, until a gateway had. After a restart they
+	// run until it had a route too.
+	Starts durations
+	Traces []Trace // Only with Plan.KeepsTraces.
+	Time   WorkerTime
 	// Starting counts the gateways that have been restarted, and have yet to be served.
 	Starting int64
 	Worst    time.Duration // The longest of Waits, unrounded.
@@ -37,17 +44,16 @@ type tick struct {
 	Counts
 }
 
-// Sent counts the messages that Meridian's own client sent: FirstAttempts, and as Extras all the
-// others. The JSON keys are part of the format of a saved run.
-type Sent struct {
-	FirstAttempts int64 `json:"questions,omitempty"`
-	Extras        int64 `json:"retries_and_races,omitempty"`
+// WorkerTime is how the workers that have an event loop spent their time.
+type WorkerTime struct {
+	// Loop is for requests and datagrams, and Goroutines for connections and lookups.
+	Loop, Goroutines, Idle time.Duration
 }
 
-// Add adds more.
-func (s *Sent) Add(more Sent) {
-	s.FirstAttempts += more.FirstAttempts
-	s.Extras += more.Extras
+func (t *WorkerTime) add(more WorkerTime) {
+	t.Loop += more.Loop
+	t.Goroutines += more.Goroutines
+	t.Idle += more.Idle
 }
 
 // Counts are what can simply be added up.
@@ -143,6 +149,9 @@ func (t *tick) reset() *tick {
 		QuietWaits: durations{List: t.QuietWaits.List[:0]},
 		RouteWaits: durations{List: t.RouteWaits.List[:0]},
 		ReadLags:   durations{List: t.ReadLags.List[:0]},
+		OwnLags:    durations{List: t.OwnLags.List[:0]},
+		Starts:     durations{List: t.Starts.List[:0]},
+		Traces:     t.Traces[:0],
 		Timestamps: steps,
 	}
 	return t
@@ -157,11 +166,15 @@ const (
 	quietWaits
 	routeWaits
 	readLags
+	ownLags
+	starts
 	seriesCount
 )
 
 func (t *tick) series() [seriesCount]*durations {
-	return [...]*durations{&t.Waits, &t.Lags, &t.QuietWaits, &t.RouteWaits, &t.ReadLags}
+	return [...]*durations{
+		&t.Waits, &t.Lags, &t.QuietWaits, &t.RouteWaits, &t.ReadLags, &t.OwnLags, &t.Starts,
+	}
 }
 
 func (t *tick) waited(d time.Duration) {

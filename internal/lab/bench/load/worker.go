@@ -51,7 +51,7 @@ type worker struct {
 	// lookups counts the lookups that are waiting, and starting the gateways that are.
 	lookups, starting atomic.Int64
 	highest           *highest
-	poller            *poller    // It is nil unless the clients are polled.
+	loop              *eventLoop // It is nil unless the clients are polled.
 	spare             chan *tick // Ticks that have been sent, to be used again.
 
 	// scheduleMu guards the next four fields. The schedule is nil except while run is running.
@@ -76,14 +76,16 @@ type worker struct {
 	// tickBeganAt. All other waiting requests have waited through the whole tick.
 	recent      int
 	tickBeganAt time.Duration
-	unsampled   int   // The requests that have been made since the last sample of ReadLags.
+	unsampled   int   // The requests that have been made since the last sample or trace.
 	alarms      int64 // How many of stock.Alarms have been counted as violations.
-	// sent is what the clients had sent by the last tick. Only run uses it.
-	sent Sent
+	// sent is guarded by scheduleMu.
+	sent sentMeter
 }
 
 type request struct {
 	due time.Duration
+	// made is when the request was first handed to its client. It is zero unless that is traced.
+	made time.Duration
 	// floor is the highest timestamp that anyone had received when the latest attempt was sent.
 	floor   uint64
 	gateway int32
@@ -112,9 +114,6 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 		spare:      make(chan *tick, 2),
 		alarms:     stock.Alarms(),
 	}
-	if s.Plan.Client == PolledClient {
-		w.poller = new(poller)
-	}
 	w.dial = s.Plan.dial
 	if w.dial == nil {
 		var err error
@@ -123,7 +122,15 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 			return nil, err
 		}
 	}
+	if s.Plan.Client == PolledClient {
+		var err error
+		w.loop, err = newEventLoop()
+		if err != nil {
+			return nil, err
+		}
+	}
 	w.life, w.stop = context.WithCancel(context.Background())
+	began := time.Now()
 	dialing, ctx := errgroup.WithContext(ctx)
 	dialing.SetLimit(maxDialing)
 	for i := range w.gateways {
@@ -134,6 +141,7 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
 			w.gateways[i], err = w.dial(ctx, s.Plan.Addrs, w)
+			w.note(func(t *tick) { t.Starts.add(time.Since(began)) })
 			return err
 		})
 	}
@@ -151,6 +159,9 @@ func (w *worker) close() {
 		if g != nil {
 			g.close()
 		}
+	}
+	if w.loop != nil {
+		w.loop.close()
 	}
 }
 
@@ -198,6 +209,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 			// that refuses every request at once would keep this core busy with retries.
 			retryAt = now + time.Millisecond + time.Duration(w.retry())*2*time.Microsecond
 		}
+		w.sent.read(w.gateways, now-began)
 		if now >= began+tickLength {
 			allSent := began+tickLength >= w.end && schedule.next() >= w.end
 			last := began+tickLength >= giveUp || (allSent && w.waiting() == 0)
@@ -205,7 +217,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 				w.abandon(schedule, w.end, now)
 			}
 			tick := w.endTick(start.Add(began), began >= w.end)
-			tick.Sent = w.takeSent()
+			tick.Sent = w.sent.take()
 			tick.Starting = w.starting.Load()
 			emit(tick)
 			began += tickLength
@@ -213,31 +225,73 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 				return nil
 			}
 		}
-		pause := maxSleep
-		if next := schedule.next(); next < w.end {
-			pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
+		if w.loop != nil {
+			err = w.drive(timer)
+		} else {
+			err = w.sleep(timer)
 		}
-		if err := w.sleep(timer, pause); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (w *worker) spins() bool { return w.share.Cores != nil || w.poller != nil }
+func (w *worker) spins() bool { return w.share.Cores != nil || w.loop != nil }
+
+// drive runs the event loop for a while. It then lets the goroutines run, which serve the clients'
+// connections and the lookups.
+func (w *worker) drive(timer *preciseTimer) error {
+	const (
+		// The goroutines' turn comes when the loop has nothing to do, but not before minStint,
+		// since even an empty one takes up to emptyYield. A loop that is behind gives way after
+		// maxStint.
+		minStint   = 50 * time.Microsecond
+		maxStint   = 500 * time.Microsecond
+		emptyYield = 5 * time.Microsecond
+	)
+	began := time.Since(w.start)
+	now := began
+	var idle time.Duration
+	for isIdle := false; now < began+minStint || (!isIdle && now < began+maxStint); {
+		isIdle = w.sendDue(now)+w.loop.turn() == 0
+		before := now
+		now = time.Since(w.start)
+		if isIdle {
+			idle += now - before
+		}
+	}
+	w.scheduleMu.Unlock()
+	err := timer.sleep(0)
+	w.scheduleMu.Lock()
+	yielded := time.Since(w.start) - now
+	if began >= 0 {
+		w.note(func(t *tick) {
+			t.Time.Loop += now - began - idle
+			t.Time.Idle += idle
+			if yielded <= emptyYield {
+				t.Time.Idle += yielded
+			} else {
+				t.Time.Goroutines += yielded
+			}
+		})
+	}
+	return err
+}
 
 // sleep lets the clients run. The timer is read through the same poller as their sockets, so it is
 // noticed as late as an answer is. That lag is sampled once for every requestsPerSample requests.
-func (w *worker) sleep(timer *preciseTimer, pause time.Duration) error {
+func (w *worker) sleep(timer *preciseTimer) error {
 	const requestsPerSample = 32
+	pause := maxSleep
+	if next := w.schedule.next(); next < w.end {
+		pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
+	}
 	wakeAt := time.Since(w.start)
 	if !w.spins() {
 		wakeAt += pause
 	}
 	w.scheduleMu.Unlock()
 	err := timer.sleep(pause)
-	if w.poller != nil {
-		w.poller.sweep(w.start)
-	}
 	w.scheduleMu.Lock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -247,23 +301,11 @@ func (w *worker) sleep(timer *preciseTimer, pause time.Duration) error {
 	return err
 }
 
-// takeSent returns what the clients have sent since the last call.
-func (w *worker) takeSent() Sent {
-	before := w.sent
-	w.sent = Sent{}
-	for _, g := range w.gateways {
-		if own, ok := g.(*ownGateway); ok {
-			stats := own.client.Stats()
-			w.sent.Add(Sent{int64(stats.Batches), int64(stats.Retries + stats.Races)})
-		}
-	}
-	return Sent{w.sent.FirstAttempts - before.FirstAttempts, w.sent.Extras - before.Extras}
-}
-
-func (w *worker) sendDue(now time.Duration) {
-	for range maxSendsInARow {
+// sendDue returns how many requests had fallen due.
+func (w *worker) sendDue(now time.Duration) (count int) {
+	for ; count < maxSendsInARow; count++ {
 		if w.schedule.next() >= min(now, w.end) || w.waiting() >= maxWaiting {
-			return
+			break
 		}
 		due, index := w.schedule.take()
 		if w.gateways[index] == nil {
@@ -272,6 +314,7 @@ func (w *worker) sendDue(now time.Duration) {
 		w.send(w.addRequest(due, index))
 		w.lookUpIfDue(w.gateways[index], due)
 	}
+	return count
 }
 
 // sendOverdue is called between answers, and sends the requests that have fallen due. A burst of
@@ -308,8 +351,13 @@ func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
 		w.recent++
 	}
 	if due >= 0 {
+		now := time.Since(w.start)
+		w.current.Lags.add(now - due)
 		w.unsampled++
-		w.current.Lags.add(time.Since(w.start) - due)
+		if w.loop != nil && w.unsampled == requestsPerTrace {
+			w.unsampled = 0
+			w.requests[tag].made = now
+		}
 	}
 	return tag
 }
@@ -366,7 +414,10 @@ func (w *worker) takeFailed(gateway int32) (tag uint32, found bool) {
 }
 
 // answer takes a client's answer to the request with this tag.
-func (w *worker) answer(tag, ts uint64, err error) {
+func (w *worker) answer(tag, ts uint64, err error) { w.answerAndTrace(tag, ts, err, nil) }
+
+// answerAndTrace also begins the request's trace at a gateway, unless that is nil.
+func (w *worker) answerAndTrace(tag, ts uint64, err error, g *ownGateway) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if tag >= uint64(len(w.requests)) || w.requests[tag].state != inFlight {
@@ -387,9 +438,13 @@ func (w *worker) answer(tag, ts uint64, err error) {
 	}
 	w.highest.raise(ts)
 	w.current.saw(ts)
+	now := time.Since(w.start)
+	if g != nil {
+		g.noteDelivery(r, now)
+	}
 	if r.due >= 0 {
 		w.current.Answered++
-		wait := time.Since(w.start) - r.due
+		wait := now - r.due
 		w.current.waited(wait)
 		if r.gateway >= w.firstQuiet {
 			w.current.QuietWaits.add(wait)

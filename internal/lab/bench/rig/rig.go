@@ -81,6 +81,8 @@ type SetUp struct {
 	ReportSeconds  float64 `json:"report_seconds"`
 	ConnectSeconds float64 `json:"connect_seconds"`
 	Elections      uint64  `json:"elections"`
+	// Connected is when each gateway had its first session, from the start of its worker.
+	Connected load.Spread `json:"connected"`
 	// Unloaded is what each member held before any gateway connected.
 	Unloaded []cluster.Usage `json:"unloaded"`
 }
@@ -238,6 +240,7 @@ func (r *Rig) underLoad(
 	if err == nil {
 		connected := time.UnixMilli(r.Timeline.All()[0].UnixMs).Add(-load.WarmUp)
 		r.SetUp.ConnectSeconds = connected.Sub(began).Seconds()
+		r.SetUp.Connected = load.Starts(r.Timeline.All()[:1])
 		err = play(ctx)
 	}
 	stopLoad()
