@@ -19,6 +19,9 @@ func TestTheCommandMeasuresEverythingOnARealGroup(t *testing.T) {
 		report.SetUp.ReportSeconds == 0 || report.Rows[0].Servers[0].MemoryBytes == 0 {
 		t.Fatalf("not everything was measured: %s", out)
 	}
+	if report.SetUp.Reported.LastMs == 0 || report.SetUp.Connected.LastMs == 0 {
+		t.Fatalf("the start was not measured: %s", out)
+	}
 }
 
 // An event ends only once the waits are short, so this needs cores of its own.

@@ -99,7 +99,8 @@ func (r Report) String() string {
 	fmt.Fprintf(&out, "set-up: join %.1f s, first reports %.1f s (%d MiB), connect %.1f s, "+
 		"%d elections\n", r.SetUp.JoinSeconds, r.SetUp.ReportSeconds, unloadedBytes>>20,
 		r.SetUp.ConnectSeconds, r.SetUp.Elections)
-	fmt.Fprintf(&out, "  p50 p90 p99 last, ms: gateways connected %v\n", r.SetUp.Connected)
+	fmt.Fprintf(&out, "  p50 p90 p99 last, ms: nodes reported %v; gateways connected %v\n",
+		r.SetUp.Reported, r.SetUp.Connected)
 	for _, row := range r.Rows {
 		out.WriteString(row.String())
 	}

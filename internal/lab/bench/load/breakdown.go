@@ -35,7 +35,10 @@ func SpreadOf(times []time.Duration) Spread {
 }
 
 func (s Spread) String() string {
-	return fmt.Sprintf("%.4g %.4g %.4g %.4g", s.P50Ms, s.P90Ms, s.P99Ms, s.LastMs)
+	if s.LastMs >= 1000 {
+		return fmt.Sprintf("%.0f %.0f %.0f %.0f", s.P50Ms, s.P90Ms, s.P99Ms, s.LastMs)
+	}
+	return fmt.Sprintf("%.3g %.3g %.3g %.3g", s.P50Ms, s.P90Ms, s.P99Ms, s.LastMs)
 }
 
 // Starts is how long the gateways took that connected, or were restarted, in some moments.

@@ -1,6 +1,8 @@
 package reports
 
 import (
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/store/reportqueue"
@@ -33,6 +35,13 @@ func (s *session) enqueue(earlier, now era, isDue func(i int) bool) {
 	}
 }
 
+// noteIfAllReported is called after each receipt.
+func (s *session) noteIfAllReported() {
+	if s.lastPack != 0 && !s.backlog.IsReady() && !s.backlog.AwaitsReceipt(s.lastPack) {
+		s.reportedAfter.CompareAndSwap(0, int64(time.Since(s.floodAt)))
+	}
+}
+
 // sendBacklog sends as much as the receipts allow.
 func (s *session) sendBacklog(now era) error {
 	for s.backlog.IsReady() {
@@ -46,7 +55,8 @@ func (s *session) sendBacklog(now era) error {
 				break
 			}
 		}
-		pack := protocol.AskForReceipt(protocol.Pack(s.header, reports), s.backlog.Seal())
+		s.lastPack = s.backlog.Seal()
+		pack := protocol.AskForReceipt(protocol.Pack(s.header, reports), s.lastPack)
 		if err := s.send(pack); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ type Fleet struct {
 	// ready gets one value from each node that has prepared its first reports. They are sent once
 	// flood is closed.
 	ready, flood chan struct{}
+	floodAt      time.Time
 
 	packed   atomic.Bool
 	eras     atomic.Uint64
@@ -87,8 +89,19 @@ func (f *Fleet) start() error {
 		}
 	}
 	f.config.Progress(fmt.Sprintf("reporting %d ranges", f.Ranges))
+	f.floodAt = time.Now()
 	close(f.flood)
 	return nil
+}
+
+// ReportTimes says how long the first reports took, for each node that has had receipts for all.
+func (f *Fleet) ReportTimes() (times []time.Duration) {
+	for _, n := range f.nodes {
+		if took := n.reportedAfter.Load(); took > 0 {
+			times = append(times, time.Duration(took))
+		}
+	}
+	return times
 }
 
 func (f *Fleet) era() era { return era(f.eras.Load()) }

@@ -3,6 +3,7 @@ package reports
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -36,6 +37,9 @@ type node struct {
 	// digest is nil until the node has reported everything once. It describes digestEra.
 	digest    *rangemap.Digest
 	digestEra era
+	// reportedAfter is from the start of the first reports until the leader had sent a receipt for
+	// the last of them. It is zero until then.
+	reportedAfter atomic.Int64
 	// windows counts the load windows that have ended.
 	windows int
 }

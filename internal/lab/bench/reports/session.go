@@ -49,6 +49,8 @@ type session struct {
 	// backlog belongs to keepReporting, which takes the latest receipt from receipts.
 	backlog  *reportqueue.Queue[int]
 	receipts chan uint64
+	// lastPack is the serial number of the latest pack from the backlog.
+	lastPack uint64
 
 	// rejected holds the ranges whose reports are to be sent again.
 	rejectedMu sync.Mutex
@@ -299,6 +301,7 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 		select {
 		case serial := <-s.receipts:
 			s.backlog.NoteReceipt(serial)
+			s.noteIfAllReported()
 			err = s.sendBacklog(reported)
 			continue
 		case buckets := <-s.differing:

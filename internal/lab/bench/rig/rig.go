@@ -83,6 +83,8 @@ type SetUp struct {
 	Elections      uint64  `json:"elections"`
 	// Connected is when each gateway had its first session, from the start of its worker.
 	Connected load.Spread `json:"connected"`
+	// Reported is when each storage node had a receipt for the last of its first reports.
+	Reported load.Spread `json:"reported"`
 	// Unloaded is what each member held before any gateway connected.
 	Unloaded []cluster.Usage `json:"unloaded"`
 }
@@ -159,6 +161,9 @@ func (r *Rig) run(
 	}
 	return r.underLoad(ctx, config, func(ctx context.Context) error {
 		r.SetUp.Elections = r.Term() - firstTerm
+		if r.Nodes != nil {
+			r.SetUp.Reported = load.SpreadOf(r.Nodes.ReportTimes())
+		}
 		return play(ctx, r)
 	})
 }
