@@ -31,8 +31,8 @@ const (
 	fieldStamp        = 7304
 )
 
-// readsLevel says that a node reads format level 2, without which it is refused.
-var readsLevel = tuple(fieldLevel, 2)
+// readsLevel says that a node reads format level 3, without which it is refused.
+var readsLevel = tuple(fieldLevel, 3)
 
 func tuple(field protowire.Number, values ...uint64) []byte {
 	var packed []byte

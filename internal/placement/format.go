@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -71,7 +72,7 @@ func (l *Leader) FinalizeUpgrade(ctx context.Context) error {
 	heardSince := l.now() - announcementLife
 	deadline := l.now() + announcementWait
 	for {
-		err := l.raiseFormatLevel(ctx, heardSince)
+		err := l.raiseFormatLevel(ctx, leadership.NoLevelLimit, heardSince)
 		mayBeHeardSoon := errors.Is(err, registry.ErrUnannounced) && l.now() < deadline
 		if !mayBeHeardSoon || !machine.Sleep(ctx, announcementPoll) {
 			return err
@@ -82,15 +83,16 @@ func (l *Leader) FinalizeUpgrade(ctx context.Context) error {
 // raiseFormatLevel holds recordsMu until the level has risen or the term has ended. So a node that
 // is rolled back meanwhile registers either before the check, which then fails, or after the rise,
 // which refuses it.
-func (l *Leader) raiseFormatLevel(ctx context.Context, heardSince time.Duration) error {
+func (l *Leader) raiseFormatLevel(ctx context.Context, limit int, heardSince time.Duration) error {
+	level := min(limit, version.MaxFormatLevel)
 	// If a restore has undone the finalizing, a silent node may have been retired since.
-	isRepeat := l.fence.Generation > 1 && l.nodesHaveFinalized()
+	isRepeat := l.fence.Generation > 1 && l.levelOfMostNodes() >= level
 	return l.change(ctx, func() error {
 		err := l.withMap(func(*rangemap.Map) error {
-			if l.FormatLevel() == version.MaxFormatLevel || isRepeat {
+			if l.FormatLevel() >= level || isRepeat {
 				return nil // Only the members can tell whether some of them read a newer level.
 			}
-			if err := l.nodes.CheckAllRead(version.MaxFormatLevel, heardSince); err != nil {
+			if err := l.nodes.CheckAllRead(level, heardSince); err != nil {
 				return err
 			}
 			return l.nodes.CheckNoLeftovers()
@@ -101,6 +103,6 @@ func (l *Leader) raiseFormatLevel(ctx context.Context, heardSince time.Duration)
 		if err != nil {
 			return err
 		}
-		return l.term.RaiseFormatLevel(l.ctx)
+		return l.term.RaiseFormatLevel(l.ctx, limit)
 	})
 }

@@ -57,8 +57,9 @@ type group struct {
 	rollIsSlow atomic.Bool
 	// recoveries is added to the generation, which is 1 at first.
 	recoveries atomic.Uint64
-	// unfinalized holds the format level one below the newest, until RaiseFormatLevel.
+	// unfinalized holds the format level at 1, or at raisedTo, until it is raised to the newest.
 	unfinalized atomic.Bool
+	raisedTo    atomic.Int64
 	// keepersAreAway keeps the roll from being settled.
 	keepersAreAway atomic.Bool
 	// rollHasRunOut says that a recovery may have replaced the group.
@@ -342,13 +343,19 @@ func (m *member) HandOverTo(_ context.Context, addr string) error {
 
 func (g *group) FormatLevel() int {
 	if g.unfinalized.Load() {
-		return version.MaxFormatLevel - 1
+		return max(int(g.raisedTo.Load()), 1)
 	}
 	return version.MaxFormatLevel
 }
 
-func (t *term) RaiseFormatLevel(context.Context) error {
-	return t.ifCurrent(func() { t.unfinalized.Store(false) })
+func (t *term) RaiseFormatLevel(_ context.Context, limit int) error {
+	return t.ifCurrent(func() {
+		if limit < version.MaxFormatLevel {
+			t.raisedTo.Store(int64(limit))
+		} else {
+			t.unfinalized.Store(false)
+		}
+	})
 }
 
 func (g *group) Timestamp(context.Context) (timestamp.Timestamp, error) {

@@ -1,7 +1,7 @@
 package placement_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -9,13 +9,19 @@ import (
 	"github.com/ledgerline/meridian/internal/version"
 )
 
-func TestARestoredGroupFinalizesAgainIfItsNodesHave(t *testing.T) { expectFinalizingAgain(t) }
-
-func TestARestoredGroupFinalizesAgainBesideARetiredNode(t *testing.T) {
-	expectFinalizingAgain(t, 8)
+func TestARestoredGroupFinalizesAgainIfItsNodesHave(t *testing.T) {
+	expectFinalizingAgain(t, version.MaxFormatLevel)
 }
 
-func expectFinalizingAgain(t *testing.T, silentNodes ...uint64) {
+func TestARestoredGroupFinalizesOnlyAsFarAsItsNodesHave(t *testing.T) {
+	expectFinalizingAgain(t, 2)
+}
+
+func TestARestoredGroupFinalizesAgainBesideARetiredNode(t *testing.T) {
+	expectFinalizingAgain(t, version.MaxFormatLevel, 8)
+}
+
+func expectFinalizingAgain(t *testing.T, level int, silentNodes ...uint64) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -29,11 +35,11 @@ func expectFinalizingAgain(t *testing.T, silentNodes ...uint64) {
 	}
 	grant, _ := a.startProcess(store(7))
 	beat := heartbeatOf(7, grant.Incarnation)
-	beat.DiskFormatLevel = version.MaxFormatLevel
+	beat.DiskFormatLevel = uint64(level)
 	labtest.Await(t, func() error {
 		_, err := a.pd.StoreHeartbeat(a.ctx, beat.Encode(header()))
-		if err == nil && g.unfinalized.Load() {
-			err = errors.New("the members are at a lower level than their node")
+		if err == nil && g.FormatLevel() != level {
+			err = fmt.Errorf("the members are at level %d, unlike their node", g.FormatLevel())
 		}
 		return err
 	})

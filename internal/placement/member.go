@@ -49,7 +49,7 @@ type Term interface {
 	Commit(ctx context.Context, records map[string][]byte) error
 	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
 	RaiseIDs(ctx context.Context, floor uint64) error
-	RaiseFormatLevel(context.Context) error
+	RaiseFormatLevel(ctx context.Context, limit int) error
 }
 
 // MemberOf returns the Member for a running coordinator.

@@ -9,7 +9,7 @@ const Release = "0.3.0-dev"
 // MaxFormatLevel is the newest format level that this release reads. The level covers what members
 // and storage nodes store and send to each other, and backups. docs/upgrading.md says when to raise
 // it.
-const MaxFormatLevel = 2
+const MaxFormatLevel = 3
 
 // Commit returns the Git commit of the build, with "-modified" after it if the checkout had
 // uncommitted changes. It returns "unknown" if the program was not built from a Git checkout.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -126,9 +127,12 @@ func (n *Node) loggedFormatLevel() int {
 	return level
 }
 
-// RaiseFormatLevel proposes the newest format level that any member reads. It fails unless every
-// member is up and reads that level. Proposing the level that is already active changes nothing.
-func (n *Node) RaiseFormatLevel(t Time, commandID uint64) error {
+// NoLevelLimit lets RaiseFormatLevel go as far as the members read.
+const NoLevelLimit = math.MaxInt
+
+// RaiseFormatLevel proposes the newest format level up to a limit that any member reads. It fails
+// unless every member is up and reads that level. Proposing the active level changes nothing.
+func (n *Node) RaiseFormatLevel(t Time, commandID uint64, limit int) error {
 	n.advanceTime(t)
 	if !n.serving() {
 		return ErrNotLeader
@@ -137,7 +141,7 @@ func (n *Node) RaiseFormatLevel(t Time, commandID uint64) error {
 	if n.changingMembers() || n.changingEra() {
 		return ErrBusy
 	}
-	level, err := n.levelThatAllRead()
+	level, err := n.levelThatAllRead(limit)
 	if err != nil {
 		return err
 	}
@@ -156,7 +160,7 @@ func (n *Node) RaiseFormatLevel(t Time, commandID uint64) error {
 }
 
 // levelThatAllRead returns the newest format level that the members read, if they agree on it.
-func (n *Node) levelThatAllRead() (int, error) {
+func (n *Node) levelThatAllRead(limit int) (int, error) {
 	var silent, behind []string
 	newest := n.config.MaxFormatLevel
 	reads := map[string]int{n.self.Name: n.config.MaxFormatLevel}
@@ -177,6 +181,7 @@ func (n *Node) levelThatAllRead() (int, error) {
 			"there: start every member, or remove any that is gone for good",
 			strings.Join(silent, ", "))
 	}
+	newest = min(newest, limit)
 	for _, m := range n.state.Members {
 		if reads[m.Name] < newest {
 			behind = append(behind, m.Name)

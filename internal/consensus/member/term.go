@@ -199,9 +199,11 @@ func (t *Term) RemoveMember(ctx context.Context, name string) error {
 }
 
 // RaiseFormatLevel finalizes an upgrade: it lets the group use the newest format that its members
-// read. It fails unless all of them are up and read that format.
-func (t *Term) RaiseFormatLevel(ctx context.Context) error {
-	return t.propose(ctx, t.member.node.RaiseFormatLevel)
+// read, up to a limit. It fails unless all of them are up and read that format.
+func (t *Term) RaiseFormatLevel(ctx context.Context, limit int) error {
+	return t.propose(ctx, func(now leadership.Time, commandID uint64) error {
+		return t.member.node.RaiseFormatLevel(now, commandID, limit)
+	})
 }
 
 // propose runs a proposal on the loop, again and again while the node is busy, and waits until its

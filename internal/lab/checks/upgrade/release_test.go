@@ -60,7 +60,7 @@ func upgradeAndRestore(t *testing.T, old labtest.Release) {
 		r.rollInOrder(binary)
 	}
 	r.operate(r.next, "upgrade", "finalize", "--yes")
-	r.expectStatus("use format level 2")
+	r.expectStatus("use format level 3")
 	labtest.AwaitNotaries(t, r.Cluster)
 	for _, n := range []*cluster.Node{r.Stores[0], r.Members[0]} {
 		labtest.Must(t, errors.Join(n.Reboot(), n.Start()))
@@ -70,7 +70,7 @@ func upgradeAndRestore(t *testing.T, old labtest.Release) {
 
 	r.restoreMembers(backup)
 	labtest.Must(t, r.await(r.load.progressed()))
-	r.expectStatus("use format level 2")
+	r.expectStatus("use format level 3")
 	r.load.finish(t)
 }
 

@@ -99,7 +99,7 @@ func TestFinalizingLevel2UnderLoad(t *testing.T) {
 	r.expectStatus("use format level 1", "run `meridian upgrade finalize`")
 	_, err := r.run(r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, err)
-	r.expectStatus("use format level 2")
+	r.expectStatus("use format level 3")
 	labtest.Must(t, r.await(r.load.progressed()))
 	labtest.Must(t, r.roll(r.next, r.Nodes()...))
 	r.load.finish(t)

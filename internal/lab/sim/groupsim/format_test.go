@@ -23,7 +23,9 @@ func (s scene) upgrade(members ...*Member) {
 }
 
 func (s scene) finalize() (err error) {
-	s.Leader().Do(func(n *leadership.Node, t leadership.Time) { err = n.RaiseFormatLevel(t, 0) })
+	s.Leader().Do(func(n *leadership.Node, t leadership.Time) {
+		err = n.RaiseFormatLevel(t, 0, leadership.NoLevelLimit)
+	})
 	return err
 }
 
@@ -66,6 +68,24 @@ func TestFinalizingWaitsForEveryMemberEvenALearner(t *testing.T) {
 		s.mustServe(2 * time.Second)
 		if level := s.Leader().Status().FormatLevel; level != 2 {
 			t.Fatalf("after a power cut the level is %d", level)
+		}
+	})
+}
+
+func TestFinalizingStopsAtItsLimit(t *testing.T) {
+	playAtLevel(t, 3, 1, func(s scene) {
+		s.upgrade(s.Members...)
+		s.install(s.Members[0], 3)
+		s.mustServe(2 * time.Second)
+		s.Run(time.Second)
+		s.mustRefuseToFinalize("cannot read format level 3")
+		var err error
+		s.Leader().Do(func(n *leadership.Node, t leadership.Time) {
+			err = n.RaiseFormatLevel(t, 0, 2)
+		})
+		s.Run(time.Second)
+		if level := s.Leader().Status().FormatLevel; err != nil || level != 2 {
+			t.Fatalf("the level is %d, and the error %v", level, err)
 		}
 	})
 }

@@ -115,7 +115,9 @@ func (s *storm) finalize(*Member) {
 		return
 	}
 	s.tracef("finalize")
-	leader.Do(func(n *leadership.Node, t leadership.Time) { _ = n.RaiseFormatLevel(t, 0) })
+	leader.Do(func(n *leadership.Node, t leadership.Time) {
+		_ = n.RaiseFormatLevel(t, 0, leadership.NoLevelLimit)
+	})
 	s.Run(s.upTo(4*s.Latency + 2*time.Millisecond))
 	pick(s.World, s.crash, s.freeze, s.partition, s.reserveIDs)(leader)
 }
