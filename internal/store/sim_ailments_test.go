@@ -203,15 +203,7 @@ func TestSimulatorWithAnAilingNode(t *testing.T) {
 				return
 			}
 			const maxSeeds = 100
-			caught := false
-			runSeeds(t, b, *simFirst, maxSeeds, append(flags, "-sim.mutant="+name),
-				func(_ uint64, output string, _ error) bool {
-					caught = strings.Contains(output, m.verdict)
-					return !caught
-				})
-			if !caught {
-				t.Errorf("without its remedy, no seed ended with %q", m.verdict)
-			}
+			expectVerdict(t, b, maxSeeds, append(flags, "-sim.mutant="+name), m.verdict)
 		})
 	}
 }

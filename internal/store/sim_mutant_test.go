@@ -122,7 +122,7 @@ func mutantEdits() []mutant.Edit {
 	return edits
 }
 
-// Any change to the code changes what each seed does, so no seed is named here. Each mutant gets
+// Any change to the code changes what each seed does, so no seed is relied on. Each mutant gets
 // many times the seeds that it needs on average, and stops at the first that catches it.
 func TestSimulatorCatchesMutants(t *testing.T) {
 	const maxSeeds = 2000
@@ -144,19 +144,25 @@ func TestSimulatorCatchesMutants(t *testing.T) {
 			} else {
 				flags = append(flags, "-sim.voters=3")
 			}
-			caught := false
-			look := func(seed uint64, output string, _ error) bool {
-				caught = strings.Contains(output, m.verdict)
-				if caught {
-					t.Logf("caught by seed %d", seed)
-				}
-				return !caught
-			}
-			runSeeds(t, b, *simFirst, maxSeeds, flags, look)
-			if !caught {
-				t.Errorf("no seed ended with %q", m.verdict)
-			}
+			expectVerdict(t, b, maxSeeds, flags, m.verdict)
 		})
+	}
+}
+
+// expectVerdict fails the test unless one of so many seeds ends with the verdict.
+func expectVerdict(t *testing.T, b seeded.Binary, count uint64, flags []string, verdict string) {
+	t.Helper()
+	search := func(seeds mutant.Seeds) (last uint64, isCaught bool) {
+		runSeeds(t, b, seeds.First, seeds.Count, flags,
+			func(seed uint64, output string, _ error) bool {
+				last = seed
+				isCaught = strings.Contains(output, verdict)
+				return !isCaught
+			})
+		return last, isCaught
+	}
+	if !mutant.Search(t, mutant.Seeds{First: *simFirst, Count: count}, search) {
+		t.Errorf("with %s, no seed ended with %q", flags, verdict)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -341,7 +340,7 @@ func TestSimulatorUnderStrain(t *testing.T) {
 }
 
 // Each of these is a rule as release 0.1.0 had it. As in TestSimulatorCatchesMutants, they share
-// one binary, and no seed is named.
+// one binary, and no seed is relied on.
 func TestStrainedSimulatorCatchesMutants(t *testing.T) {
 	const maxSeeds = 2000
 	mutations := []struct{ name, verdict, file, old string }{
@@ -361,22 +360,11 @@ func TestStrainedSimulatorCatchesMutants(t *testing.T) {
 	b := seeded.Build(t, "./internal/store", edits...)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			caught := false
-			look := func(seed uint64, output string, _ error) bool {
-				caught = strings.Contains(output, m.verdict)
-				if caught {
-					t.Logf("caught by seed %d", seed)
-				}
-				return !caught
-			}
 			flags := []string{"-sim.strained", "-sim.voters=3", "-sim.mutant=" + m.name}
 			if m.file == "step.go" {
 				flags = append(flags, "-sim.level=1") // Only there does a replica wait for a peer.
 			}
-			runSeeds(t, b, *simFirst, maxSeeds, flags, look)
-			if !caught {
-				t.Errorf("no seed ended with %q", m.verdict)
-			}
+			expectVerdict(t, b, maxSeeds, flags, m.verdict)
 		})
 	}
 }

@@ -163,7 +163,9 @@ func (b *batch) build() error {
 func (b *batch) binary() string { return filepath.Join(b.dir, "mutant.test") }
 
 // run runs the tests that match the pattern, as go test would, with one mutant switched on.
-func (b *batch) run(t testing.TB, pattern string, edits []Edit, failsFast bool) ([]byte, error) {
+func (b *batch) run(
+	t testing.TB, pattern string, edits []Edit, failsFast bool, env ...string,
+) ([]byte, error) {
 	root, err := labtest.Root()
 	labtest.Must(t, err)
 	cmd := exec.CommandContext(t.Context(), b.binary(),
@@ -175,5 +177,6 @@ func (b *batch) run(t testing.TB, pattern string, edits []Edit, failsFast bool) 
 		overlayVariable+"="+b.overlay,
 		labtest.BuildsVariable+"="+b.dir,
 	)
+	cmd.Env = append(cmd.Env, env...)
 	return cmd.CombinedOutput()
 }

@@ -102,7 +102,9 @@ func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 	checkQuotes(t, edits)
 	built := batchOf(t, mutant)
 	expected := regexp.MustCompile(says)
-	output, err := built.run(t, run, edits, true)
+	output, err := SearchInChild(t, expected, func(env ...string) ([]byte, error) {
+		return built.run(t, run, edits, true, env...)
+	})
 	if err != nil && !expected.Match(output) {
 		// The first failure has ended the run, and the cases in a map come in any order.
 		output, err = built.run(t, run, edits, false)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
 // overlayVariable names an environment variable. In a mutant's process, it holds the overlay with
@@ -23,16 +21,12 @@ type sources map[string]string
 
 // apply returns the files that the edits change.
 func apply(edits []Edit) (sources, error) {
-	root, err := labtest.Root()
-	if err != nil {
-		return nil, err
-	}
 	edited := sources{}
 	var stale []error
 	for _, edit := range edits {
-		path := edit.File
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(root, path)
+		path, err := inCheckout(edit.File)
+		if err != nil {
+			return nil, err
 		}
 		if _, isRead := edited[path]; !isRead {
 			original, err := os.ReadFile(path)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
 // A storm that never reaches a state proves nothing about it. So the hard storms count the seeds
@@ -148,19 +149,21 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64, trace io.Writer)
 		}
 		return
 	}
+	chosen := mutant.Narrowed(mutant.Seeds{First: *first, Count: count})
 	var next, failures atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for failures.Load() < *failedSeeds {
 				i := next.Add(1) - 1
-				if i >= count {
+				if i >= chosen.Count {
 					return
 				}
-				violations := run(*first+i, nil)
+				seed := chosen.First + i
+				violations := run(seed, nil)
 				if violations != nil {
 					failures.Add(1)
-					t.Errorf("%s; rerun with -run=%s -seed=%d", violations[0], t.Name(), *first+i)
+					t.Errorf("%s; rerun with -run=%s -seed=%d", violations[0], t.Name(), seed)
 				}
 			}
 		})

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
 var (
@@ -35,13 +37,14 @@ func runStorms(t *testing.T, run func(uint64, io.Writer) *World, seeds uint64) {
 		}
 		return
 	}
+	chosen := mutant.Narrowed(mutant.Seeds{First: *first, Count: seeds})
 	var next, answers, terms, failures, panics, advised atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < seeds &&
+			for i := next.Add(1) - 1; i < chosen.Count &&
 				failures.Load() < maxShown; i = next.Add(1) - 1 {
-				w, violations := surviveIn(run, *first+i)
+				w, violations := surviveIn(run, chosen.First+i)
 				if violations != nil {
 					// Panics do not end the search, or they could hide a broken promise in a later
 					// seed.
@@ -50,7 +53,7 @@ func runStorms(t *testing.T, run func(uint64, io.Writer) *World, seeds uint64) {
 					} else if panics.Add(1) > maxShown {
 						continue
 					}
-					t.Errorf("%s; rerun with -seed=%d", violations[0], *first+i)
+					t.Errorf("%s; rerun with -seed=%d", violations[0], chosen.First+i)
 					continue
 				}
 				if w.advised {
