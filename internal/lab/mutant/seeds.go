@@ -27,7 +27,7 @@ const (
 	// seedVariable holds the only seed that a mutant's process should run.
 	seedVariable = "MERIDIAN_MUTANT_SEED"
 
-	seedsHeader = "# Written by `make seeds`. The columns are a seed, and the test that it served.\n"
+	seedsHeader = "# Written by `make seeds`. The columns are a seed, and its mutant's test.\n"
 )
 
 // seedsFile is from the top of the checkout, unless it is absolute.
