@@ -32,9 +32,11 @@ func (r Release) Programs(t testing.TB) string {
 	if err := exec.Command("git", "-C", root, "cat-file", "-e", string(r)).Run(); err != nil {
 		Need(t, fmt.Errorf("this needs a Git clone that has the commit %s: %w", r, err))
 	}
-	const script = `source=$(mktemp -d); trap 'rm -rf "$source"' EXIT
+	// With -trimpath, every dependency would be compiled again. Without it, Go's cache serves the
+	// release's own packages only if they are always in the same place.
+	const script = `source=$3/source; mkdir -p "$source"; trap 'rm -rf "$source"' EXIT
 		git -C "$1" archive "$2" | tar -x -C "$source"
-		go -C "$source" build -trimpath -buildvcs=false -o "$3/" ./cmd/...`
+		go -C "$source" build -ldflags=-w -buildvcs=false -o "$3/" ./cmd/...`
 	dir, err := Built("release-"+string(r), func(dir string) error {
 		said, err := exec.Command("sh", "-ec", script, "sh", root, string(r), dir).CombinedOutput()
 		if err != nil {
