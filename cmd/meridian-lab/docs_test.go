@@ -30,6 +30,8 @@ var (
 )
 
 // The journal is left out: it tells of what has been, and names things that are gone.
+//
+//suite:smoke
 func TestTheDocumentsNameOnlyWhatExists(t *testing.T) {
 	for _, missing := range missingNames(t, os.DirFS("../..")) {
 		t.Error(missing)

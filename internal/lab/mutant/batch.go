@@ -1,11 +1,14 @@
 package mutant
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,12 +18,18 @@ import (
 
 // A build costs many times as much as a run. So the mutants that one top-level test declares for
 // one package share a build. To learn which they are, the first call of Caught runs that test again
-// in a child process, where Caught only prints its arguments.
+// in a child process, where Caught only prints its arguments. Where many tests run at once, each in
+// its own process, all those of one directory share that build: see PeersVariable.
 
 const (
+	// PeersVariable names an environment variable. It holds a pattern for the tests of this
+	// directory that call Caught or Binary, and is set only together with labtest.BuildsVariable.
+	PeersVariable = "MERIDIAN_MUTANT_PEERS"
 	// listVariable names the environment variable that is set in that child process.
 	listVariable = "MERIDIAN_MUTANT_LIST"
 	listPrefix   = "lists the mutant: "
+
+	binaryName = "mutant.test"
 )
 
 // declared is a mutant, and the package whose tests must catch it.
@@ -38,12 +47,14 @@ func (d declared) print() {
 type batch struct {
 	pkg     string
 	sources func() (sources, error)
-	// users counts the mutants that have yet to run. The last of them deletes the build.
-	users int
+	// users counts the mutants that have yet to run. The last of them deletes the build, unless the
+	// processes of other tests use it too.
+	users    int
+	hasPeers bool
 
-	once         sync.Once
-	dir, overlay string
-	err          error
+	once sync.Once
+	dir  string
+	err  error
 }
 
 // place names a mutant of a top-level test.
@@ -65,7 +76,7 @@ func batchOf(t testing.TB, mutant declared) *batch {
 		mu.Lock()
 		defer mu.Unlock()
 		b.users--
-		if b.users == 0 {
+		if b.users == 0 && !b.hasPeers {
 			_ = os.RemoveAll(b.dir)
 		}
 	})
@@ -80,7 +91,7 @@ func claim(t testing.TB, mutant declared) (*batch, error) {
 	test, _, _ := strings.Cut(t.Name(), "/")
 	at := place{test, mutant.Pkg, nameOf(mutant.Edits)}
 	if len(waiting[at]) == 0 {
-		all, err := list(test)
+		all, err := list(labtest.Pattern(test))
 		if err != nil {
 			return nil, err
 		}
@@ -94,17 +105,17 @@ func claim(t testing.TB, mutant declared) (*batch, error) {
 	return b, nil
 }
 
-// list returns the mutants of a top-level test that the flag -run chooses.
-func list(test string) (all []declared, err error) {
+// list returns the mutants of the tests that match a pattern.
+func list(pattern string) (all []declared, err error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(self, "-test.run="+labtest.Pattern(test))
+	cmd := exec.Command(self, "-test.run="+pattern)
 	cmd.Env = append(os.Environ(), listVariable+"=1")
 	output, err := cmd.CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("listing the mutants of %s: %w\n%s", test, err, output)
+		return nil, fmt.Errorf("listing the mutants of %s: %w\n%s", pattern, err, output)
 	}
 	for line := range strings.Lines(string(output)) {
 		if text, found := strings.CutPrefix(line, listPrefix); found {
@@ -121,7 +132,6 @@ func list(test string) (all []declared, err error) {
 // plan gives each mutant a batch.
 func plan(test string, all []declared) {
 	shared := map[string]*batch{}
-	variantsIn := map[string][]variant{}
 	for _, mutant := range all {
 		at := place{test, mutant.Pkg, nameOf(mutant.Edits)}
 		variants, err := variantsOf(mutant.Edits)
@@ -132,10 +142,8 @@ func plan(test string, all []declared) {
 		case err != nil || len(variants) == 0: // Its own build reports the error.
 			b = &batch{pkg: at.pkg, sources: func() (sources, error) { return apply(mutant.Edits) }}
 		default:
-			variantsIn[at.pkg] = append(variantsIn[at.pkg], variants...)
 			if shared[at.pkg] == nil {
-				allVariants := func() (sources, error) { return switched(variantsIn[at.pkg]) }
-				shared[at.pkg] = &batch{pkg: at.pkg, sources: allVariants}
+				shared[at.pkg] = sharedBatch(at.pkg, all)
 			}
 			b = shared[at.pkg]
 		}
@@ -144,23 +152,66 @@ func plan(test string, all []declared) {
 	}
 }
 
-func (b *batch) build() error {
-	edited, err := b.sources()
-	if err != nil {
+// sharedBatch has each mutant for pkg that can be switched on, of this test and of its peers.
+func sharedBatch(pkg string, own []declared) *batch {
+	peers := os.Getenv(PeersVariable)
+	return &batch{pkg: pkg, hasPeers: peers != "", sources: func() (sources, error) {
+		if peers == "" {
+			return switched(variantsFor(pkg, own))
+		}
+		all, err := list(peers)
+		if err != nil {
+			return nil, err
+		}
+		return switched(variantsFor(pkg, all))
+	}}
+}
+
+// variantsFor leaves out the mutants that need a build of their own. Its order is always the same,
+// so that Go's cache can serve the next run.
+func variantsFor(pkg string, all []declared) (variants []variant) {
+	byName := map[string][]Edit{}
+	for _, mutant := range all {
+		if mutant.Pkg == pkg {
+			byName[nameOf(mutant.Edits)] = mutant.Edits
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		more, _ := variantsOf(byName[name]) // Its own build reports the error.
+		variants = append(variants, more...)
+	}
+	return variants
+}
+
+func (b *batch) build() (err error) {
+	if b.hasPeers {
+		b.dir, err = builtWithPeers(b.pkg, b.buildIn)
 		return err
 	}
 	b.dir, err = os.MkdirTemp("", "meridian-mutants")
 	if err != nil {
 		return err
 	}
-	b.overlay, err = edited.write(b.dir)
+	return b.buildIn(b.dir)
+}
+
+// builtWithPeers returns a directory that the first of this test's peers to need pkg has filled.
+func builtWithPeers(pkg string, build func(dir string) error) (string, error) {
+	key := sha256.Sum256([]byte(pkg + os.Getenv(PeersVariable)))
+	return labtest.Built(fmt.Sprintf("mutants-%.8x", key), build)
+}
+
+func (b *batch) buildIn(dir string) error {
+	edited, err := b.sources()
 	if err != nil {
 		return err
 	}
-	return compile(b.binary(), b.pkg, "-overlay="+b.overlay)
+	overlay, err := edited.write(dir)
+	if err != nil {
+		return err
+	}
+	return compile(filepath.Join(dir, binaryName), b.pkg, "-overlay="+overlay)
 }
-
-func (b *batch) binary() string { return filepath.Join(b.dir, "mutant.test") }
 
 // run runs the tests that match the pattern, as go test would, with one mutant switched on.
 func (b *batch) run(
@@ -168,13 +219,13 @@ func (b *batch) run(
 ) ([]byte, error) {
 	root, err := labtest.Root()
 	labtest.Must(t, err)
-	cmd := exec.CommandContext(t.Context(), b.binary(),
+	cmd := exec.CommandContext(t.Context(), filepath.Join(b.dir, binaryName),
 		"-test.run="+pattern, fmt.Sprint("-test.failfast=", failsFast), "-test.timeout=10m")
 	// The client is a module of its own, so its packages are named by their import paths.
 	cmd.Dir = filepath.Join(root, strings.TrimPrefix(b.pkg, "github.com/ledgerline/meridian/"))
 	cmd.Env = append(os.Environ(),
 		switchVariable+"="+nameOf(edits),
-		overlayVariable+"="+b.overlay,
+		overlayVariable+"="+filepath.Join(b.dir, overlayName),
 		labtest.BuildsVariable+"="+b.dir,
 	)
 	cmd.Env = append(cmd.Env, env...)

@@ -35,14 +35,6 @@ type Edit struct {
 	Old, New string
 }
 
-// Binary builds meridian-lab with the edits, for use in a cluster's Config.
-func Binary(t testing.TB, edits ...Edit) string {
-	t.Helper()
-	binary := filepath.Join(t.TempDir(), "meridian")
-	labtest.Must(t, labtest.Build(binary, Overlay(t, edits), "-ldflags=-w"))
-	return binary
-}
-
 // TestBinary builds the tests of pkg with the edits. Many mutants can share one such build, if each
 // edit takes effect only when the environment names it.
 func TestBinary(t testing.TB, pkg string, edits ...Edit) string {
@@ -90,8 +82,8 @@ func EachCaught(t *testing.T, dir string, mutants map[string]Mutant) {
 // edits. One of them must fail with words that match the regular expression says, since a failure
 // for any other reason shows nothing about the safeguard. run must not match the calling test.
 //
-// The mutants of one top-level test share a build, if they edit only the bodies of functions. That
-// test is run twice, so it should do nothing but declare mutants.
+// Mutants share a build if they edit only the bodies of functions. To find them, the calling test
+// is run more than once, so it should do nothing but declare mutants.
 func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 	t.Helper()
 	mutant := declared{Pkg: pkg, Edits: edits}

@@ -13,6 +13,8 @@ import (
 // which the mutant was built, so that a test which builds itself again gets the same mutant.
 const overlayVariable = "MERIDIAN_MUTANT_OVERLAY"
 
+const overlayName = "overlay.json"
+
 // overlayIndex is the file that the go command's flag -overlay names.
 type overlayIndex struct{ Replace map[string]string }
 
@@ -79,6 +81,6 @@ func (s sources) write(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, "overlay.json")
+	path := filepath.Join(dir, overlayName)
 	return path, os.WriteFile(path, text, 0o600)
 }

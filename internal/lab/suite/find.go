@@ -24,7 +24,9 @@ type test struct {
 	kind      kind
 	// declaresMutants says that it quotes source, which can be checked without a build.
 	declaresMutants bool
-	mark            mark
+	// sharesMutants says that its mutants can be in one build with those of other such tests.
+	sharesMutants bool
+	mark          mark
 }
 
 func (t test) String() string { return t.dir + "/" + t.name }
@@ -68,6 +70,9 @@ var kindOfCall = map[string]kind{
 	"knownbug.Expect":   knownBug,
 }
 
+// listingCalls are those that print their mutant when a peer asks which mutants to build.
+var listingCalls = []string{"mutant.Caught", "mutant.EachCaught", "CaughtBy", "mutant.Binary"}
+
 // simulatorsDir holds only tests of the kind simulator.
 const simulatorsDir = "internal/lab/sim/"
 
@@ -76,7 +81,7 @@ type mark string
 
 const (
 	markPrefix = "//suite:"
-	// smoke puts a short test of real processes in the quick target.
+	// smoke keeps a test in the quick target, though it starts real processes or takes seconds.
 	smoke mark = "smoke"
 	// long puts a test that needs minutes of processor time, or of waiting, in the faults target.
 	long mark = "long"
@@ -170,6 +175,7 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 			if kindOfCall[call] == mutants || call == "mutant.Binary" {
 				t.declaresMutants = true
 			}
+			t.sharesMutants = t.sharesMutants || slices.Contains(listingCalls, call)
 		}
 	}
 	return tests, nil

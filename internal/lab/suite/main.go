@@ -32,7 +32,7 @@ var (
 	cores  = flag.Int("cores", runtime.NumCPU(), "how many cores to fill")
 	list   = flag.Bool("list", false, "print each test with its kind, and run none")
 	race   = flag.Bool("race", false, "use the race detector, and leave out the simulators")
-	record = flag.Bool("record", false, "save what the tests took in "+timingsFile)
+	record = flag.Bool("record", false, "save what the tests took, and which seeds caught mutants")
 )
 
 func main() {
@@ -87,6 +87,7 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 		}
 		return nil, nil
 	}
+	introducePeers(jobs)
 
 	dir, err := os.MkdirTemp("", "meridian-suite")
 	if err != nil {

@@ -15,11 +15,20 @@ const (
 	all    target = "all"
 )
 
-func (t test) target() target {
+// A test that was recorded to take longer than either of these belongs to faults. They are what
+// lets the quick target end within 10 minutes on two cores: see journal/ci-in-twelve-minutes.md.
+const (
+	maxQuickCPU  = 3 * time.Second
+	maxQuickWall = 10 * time.Second
+)
+
+func (t test) target(took timing) target {
 	switch {
 	case t.mark == smoke:
 		return quick
 	case t.mark != "" || t.declaresMutants || t.kind >= processes:
+		return faults
+	case took.cpu > maxQuickCPU || took.wall > maxQuickWall:
 		return faults
 	}
 	return quick
@@ -36,6 +45,8 @@ type job struct {
 	cores float64
 	// width, unless it is zero, is the most cores that it may use.
 	width int
+	// peers, unless it is empty, is the value of mutant.PeersVariable.
+	peers string
 }
 
 // guesses stand in for the timing of a test that has none. They err towards long, since a short
@@ -62,7 +73,7 @@ const (
 func plan(tests []test, chosen target, took timings, cores int) (jobs []job) {
 	for _, t := range tests {
 		switch {
-		case chosen == all || chosen == t.target():
+		case chosen == all || chosen == t.target(took[t.String()]):
 			jobs = append(jobs, estimate(t, took, cores))
 		case chosen == quick && t.declaresMutants:
 			jobs = append(jobs, job{test: t, quotesOnly: true, wall: time.Second, cores: minCores})

@@ -23,6 +23,9 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
+// fewCollections starts the compiler and the linker so that they take about a fifth less time.
+const fewCollections = "env GOGC=off GOMEMLIMIT=1500MiB"
+
 // runner builds and runs jobs, and prints each outcome at once.
 type runner struct {
 	// dir holds the binaries, and each running test's output.
@@ -60,10 +63,11 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 	goIn := func(dir string, args ...string) error {
 		cmd := exec.CommandContext(ctx, "go", args...)
 		cmd.Dir = dir
+		cmd.Env = append(cmd.Environ(), "GOFLAGS="+r.goFlags+" '-toolexec="+fewCollections+"'")
 		// A module that users import is tested with the versions that its own go.mod requires.
 		top, _, _ := strings.Cut(dir, "/")
 		if top == "client" || top == "nodekit" || top == "stockclient" {
-			cmd.Env = append(cmd.Environ(), "GOWORK=off")
+			cmd.Env = append(cmd.Env, "GOWORK=off")
 		}
 		if output, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("building in %s: %w\n%s", dir, err, output)
@@ -71,8 +75,9 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 		return nil
 	}
 	race := fmt.Sprint("-race=", r.detectsRaces)
-	// With an empty cache, the commands below would each compile the same dependencies.
-	if err := goIn(".", "build", race, "./..."); err != nil {
+	// With an empty cache, the commands below would each compile the same dependencies. This
+	// compiles them as go build does, but links no program.
+	if err := goIn(".", "list", "-export", race, "./..."); err != nil {
 		return err
 	}
 	var builds errgroup.Group
@@ -135,7 +140,11 @@ func (r *runner) execute(ctx context.Context, j job) (output string, took timing
 	cmd.Stderr = log
 	cmd.Env = append(cmd.Environ(), labtest.BuildsVariable+"="+r.dir)
 	// Many tests compile mutants, on every core at once. That must not make a leader late.
-	cmd.Env = append(cmd.Env, "GOFLAGS="+r.goFlags+" -toolexec=nice")
+	cmd.Env = append(cmd.Env, "GOFLAGS="+r.goFlags+" '-toolexec=nice "+fewCollections+"'")
+	cmd.Env = append(cmd.Env, mutant.PeersVariable+"="+j.peers)
+	if *record {
+		cmd.Env = append(cmd.Env, mutant.RecordVariable+"=1")
+	}
 	if j.quotesOnly {
 		cmd.Env = append(cmd.Env, mutant.QuotesOnlyVariable+"=1")
 	}

@@ -188,3 +188,37 @@ func TestTimingsAreReadAsTheyWereWritten(t *testing.T) {
 		t.Errorf("read %v, with the error %v", took, err)
 	}
 }
+
+func TestATestThatWasRecordedAsLongIsNotQuick(t *testing.T) {
+	tests := []test{{name: "short"}, {name: "busy"}, {name: "waits"}, {name: "smoke", mark: smoke}}
+	took := timings{
+		"/short": {maxQuickWall, maxQuickCPU},
+		"/busy":  {maxQuickWall, 2 * maxQuickCPU},
+		"/waits": {2 * maxQuickWall, time.Second},
+		"/smoke": {maxQuickWall, 2 * maxQuickCPU},
+	}
+	for chosen, want := range map[target]string{
+		quick: "[/short /smoke]", faults: "[/waits /busy]",
+	} {
+		if got := fmt.Sprint(plan(tests, chosen, took, 2)); got != want {
+			t.Errorf("%s runs %s, want %s", chosen, got, want)
+		}
+	}
+}
+
+func TestOnlyTestsThatListTheirMutantsArePeers(t *testing.T) {
+	tests, err := find(treeOf(
+		"func TestA(t *testing.T) { m.CaughtBy(t) }",
+		"func TestB(t *testing.T) { mutant.Binary(t) }",
+		"func TestC(t *testing.T) { mutant.TestBinary(t) }",
+	))
+	labtest.Must(t, err)
+	jobs := plan(append(tests, test{dir: "b", name: "TestD", sharesMutants: true}), all, nil, 2)
+	introducePeers(jobs)
+	for _, j := range jobs {
+		want := map[string]string{"TestA": "^(TestA|TestB)$", "TestB": "^(TestA|TestB)$"}[j.name]
+		if j.peers != want {
+			t.Errorf("%s has the peers %q, want %q", j, j.peers, want)
+		}
+	}
+}

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// timingsFile is written by the flag -record. It decides only when a test starts, and never whether
-// it runs or passes, so it need not be complete or recent.
+// timingsFile is written by the flag -record. It decides when a test starts, and in which target,
+// but never whether it runs or passes, so it need not be complete or recent.
 const timingsFile = "internal/lab/suite/timings.tsv"
 
 const timingsHeader = "# Written by -record. " +
