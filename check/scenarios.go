@@ -57,7 +57,6 @@ func finish(l *lab) { l.isOver = true }
 
 // The scenarios start in this order, so the longest come first, apart from the heavy ones.
 var scenarios = []scenario{
-	{"upgrade-secret", 3, 3, true, false, never, steps(outlastSharedSecret, finish)},
 	{"gc-lifetime", 3, 4, true, true, 5 * second, steps(once(collectEagerly),
 		abandonTransfers(storm), abandonTransfers(stutterStores), abandonTransfers(recoverAlone))},
 	{"old-disk-six", 3, 6, true, false, 5 * second, steps(oldDiskBesideDeadNode(true),

@@ -29,9 +29,6 @@ type keyring struct {
 	givers []*giver
 	// usable are the keys that count. See choose.
 	usable []proof.Key
-	// hasLeftSharedSecret is set for good once a member has said that the group uses its members'
-	// own secrets. A thief that knows the shared secret would like to take that back.
-	hasLeftSharedSecret bool
 	// groupSize is the number of members that the latest answer has listed.
 	groupSize int
 }
@@ -40,10 +37,9 @@ type keyring struct {
 type giver struct {
 	cert *x509.Certificate
 	// expiresAt is on the client's monotonic clock, so a leap of the wall clock drops no key.
-	expiresAt     time.Duration
-	cluster       uint64
-	usesOwnSecret bool
-	keys          []givenKey
+	expiresAt time.Duration
+	cluster   uint64
+	keys      []givenKey
 }
 
 type givenKey struct {
@@ -76,7 +72,6 @@ func (k *keyring) take(
 	k.givers = append(k.givers, g)
 	k.groupSize = len(answer.Members)
 	g.cluster = answer.Cluster
-	g.usesOwnSecret = answer.UsesOwnSecret
 	if len(keys) > 0 {
 		g.keys = keys
 	}
@@ -93,9 +88,6 @@ func (k *keyring) choose(now time.Duration, cluster uint64, tally *revoked.Tally
 			continue
 		}
 		isInGoodStanding := !tally.Refuses(g.cert) && now < g.expiresAt
-		if isInGoodStanding && g.usesOwnSecret {
-			k.hasLeftSharedSecret = true
-		}
 		for _, key := range g.keys {
 			generation = max(generation, key.Generation)
 			if isInGoodStanding && !tally.RefusesAny(key.voidedBy) {
@@ -109,20 +101,30 @@ func (k *keyring) choose(now time.Duration, cluster uint64, tally *revoked.Tally
 
 // takeKeys is called with each member's answer to a poll for revocations.
 func (c *Client) takeKeys(from *x509.Certificate, answer revoked.Answer) {
+	if !answer.UsesOwnSecret {
+		return
+	}
 	keys := openKeys(c.keys.recipient, answer.Keys)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keys.take(c.now(), from, answer, keys)
 	c.chooseKeys()
-	if !answer.UsesOwnSecret {
-		c.offerPass(from, proof.ParseRenewedPass(answer.Pass))
-	}
 }
 
 // chooseKeys follows any news of the cluster, the keys or the revocations. The lock must be held.
 func (c *Client) chooseKeys() {
 	if c.revoked != nil {
 		c.keys.choose(c.now(), c.cluster.Chosen(), c.revoked)
-		c.choosePass()
 	}
+}
+
+// lacksKeys says whether no member in good standing has given a key. Before the client has chosen
+// its cluster, any member's key will do.
+func (c *Client) lacksKeys() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cluster := c.cluster.Chosen()
+	return !slices.ContainsFunc(c.keys.givers, func(g *giver) bool {
+		return (cluster == 0 || g.cluster == cluster) && !c.revoked.Refuses(g.cert)
+	})
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/x509"
 	"encoding/binary"
-	"errors"
 	"math/big"
 	"testing"
 	"testing/synctest"
@@ -22,7 +21,7 @@ type keyedClient struct {
 }
 
 func newKeyedClient() *keyedClient {
-	c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
+	c := &Client{cluster: fastlane.NewClusterChoice(nil)}
 	c.began = time.Now()
 	c.cluster.Adopt(1)
 	c.links.verifier = newVerifier()
@@ -52,12 +51,8 @@ func (c *keyedClient) hear(from byte, issuer *proof.Issuer, derivedFrom string) 
 	})
 }
 
-type tagger interface {
-	AppendTags(statement []byte, basis proof.Basis, claims []byte) []byte
-}
-
 // claim makes a claim now, and returns a function that has a relay answer it with one member's tag.
-func (c *keyedClient) claim(by tagger) func() error {
+func (c *keyedClient) claim(by *proof.Issuer) func() error {
 	c.serial++
 	serial := c.serial
 	claim := *c.links.verifier.claimFor(batch.Batch{Serial: serial, Count: 1}, c.now(), &c.keys)
@@ -131,31 +126,17 @@ func TestOnlyKeysOfTheOwnClustersLatestGenerationCount(t *testing.T) {
 	}
 }
 
-// The thief knows the shared secret, and has the help of a member that lags.
-func TestNoThiefLeadsAGatewayBackToTheSharedSecret(t *testing.T) {
+// Release 0.2.0 hands out keys at format level 1 too, but makes no tag under them.
+func TestAMemberThatStillSharesItsSecretGivesNoKey(t *testing.T) {
 	c := newKeyedClient()
-	shared := proof.NewSharedIssuer(make([]byte, proof.SecretSize), 1, 1)
 	sealed, _ := issuerIn(1, 1).Seal(c.keys.recipient.Public())
-	unfinalized := revoked.Answer{Cluster: 1, Keys: []revoked.SealedKey{{Sealed: sealed}}}
-	c.takeKeys(certificate(1), unfinalized)
-	c.offerPass(certificate(1), proof.ParsePass(shared.Issue([8]byte{1})))
-	heldBack := c.claim(&shared)
-	if err := heldBack(); err != nil {
-		t.Fatalf("before the upgrade is finalized, a tag is refused: %v", err)
+	keys := []revoked.SealedKey{{Sealed: sealed}}
+	c.takeKeys(certificate(1), revoked.Answer{Cluster: 1, Keys: keys})
+	if !c.lacksKeys() {
+		t.Error("the gateway would open a session in which it can check no answer")
 	}
-	if err := c.claim(issuerIn(1, 1))(); !errors.Is(err, proof.ErrUnknownKey) {
-		t.Errorf("a member that has finalized before the gateway hears causes the error %v", err)
-	}
-
-	c.hear(2, issuerIn(1, 2), "serial/2")
-	if err := c.claim(issuerIn(1, 2))(); err != nil {
-		t.Errorf("afterwards, an honest tag is refused: %v", err)
-	}
-	c.revoked.Confirm([]string{"serial/2"})
-	shared.Renewals = shared.Renewals.Next()
-	unfinalized.Pass = shared.IssueRenewed(shared.Renewals, [proof.HolderSize]byte{1})
-	c.takeKeys(certificate(1), unfinalized)
-	if heldBack() == nil || c.claim(&shared)() == nil {
-		t.Error("it has gone back to the shared secret")
+	c.hear(1, issuerIn(1, 1), "serial/1")
+	if c.lacksKeys() {
+		t.Error("the gateway stays away from relays after finalizing")
 	}
 }

@@ -22,7 +22,7 @@ const (
 	// maxSearchTunnels is that bound for the largest group, whatever size a thief reports.
 	maxSearchTunnels = 7 * tunnelsPerMember
 	// directKeyWait is the most that a gateway which hears the members waits for a key to come from
-	// them. That spares a fleet its tunnels when a member restarts, or an upgrade is finalized.
+	// them. That spares a fleet its tunnels when a member restarts.
 	directKeyWait = 3 * time.Second
 )
 
@@ -43,7 +43,7 @@ func (c *Client) gatherKeys(relay string) {
 	c.searches.hasGathered = true
 	go func() {
 		if c.watcher.NeedsTunnels() {
-			_ = c.searchThrough(relay, hasAll) // A missing key is sought again when it is needed.
+			c.searchThrough(relay, hasAll) // A missing key is sought again when it is needed.
 		}
 	}()
 }
@@ -52,7 +52,6 @@ func (c *Client) gatherKeys(relay string) {
 // refused, and its ban is the pause before the next search. The lock must be held.
 func (c *Client) seekKeyFor(
 	from *gateway.Frontend, session *fastlane.CallerSession, serial uint64, reply fastlane.Reply,
-	why error,
 ) {
 	if slices.Contains(c.searches.at, from.Addr) {
 		return
@@ -62,13 +61,13 @@ func (c *Client) seekKeyFor(
 	evidence := slices.Clone(reply.Proof)
 	isFound := func() bool {
 		err := proof.Verify(c.keys.usable, &claim, 0, reply.Last, evidence)
-		return c.keys.hasLeftSharedSecret && !errors.Is(err, proof.ErrUnknownKey)
+		return !errors.Is(err, proof.ErrUnknownKey)
 	}
 	go func() {
 		if !c.watcher.NeedsTunnels() {
 			sleep(c.life, directKeyWait+2*dialGap(c.fleet()))
 		}
-		err := c.searchThrough(from.Addr, isFound)
+		c.searchThrough(from.Addr, isFound)
 		c.mu.Lock()
 		isThis := func(addr string) bool { return addr == from.Addr }
 		c.searches.at = slices.DeleteFunc(c.searches.at, isThis)
@@ -76,27 +75,19 @@ func (c *Client) seekKeyFor(
 			c.mu.Unlock()
 			return
 		}
-		mayBeFinalized := c.keys.hasLeftSharedSecret || proof.HasMarkOf(c.keys.usable, evidence)
-		if err != nil || mayBeFinalized {
-			why = proof.ErrUnknownKey // Nothing has shown that the relay lied.
-		}
-		c.refuseAndUnlock(from, session, why)
+		c.refuseAndUnlock(from, session, proof.ErrUnknownKey)
 	}()
 }
 
 // searchThrough polls through a relay until isDone, which is called with the lock held. It gives up
 // at the first failure, since the relay may be a thief that lets every tunnel time out.
-func (c *Client) searchThrough(relay string, isDone func() bool) error {
+func (c *Client) searchThrough(relay string, isDone func() bool) {
 	for tunnels := range maxSearchTunnels {
 		c.mu.Lock()
 		isOver := isDone() || tunnels >= tunnelsPerMember*max(c.keys.groupSize, 1)
 		c.mu.Unlock()
-		if isOver {
-			break
-		}
-		if err := c.watcher.PollThrough(c.life, relay); err != nil {
-			return err
+		if isOver || c.watcher.PollThrough(c.life, relay) != nil {
+			return
 		}
 	}
-	return nil
 }

@@ -202,7 +202,6 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		c.gateway.Down(now, f)
 	} else {
 		c.chooseKeys() // The cluster may have been chosen just now.
-		c.offerPassOf(c.links.conns[link.Addr].Conn, link.Session().Pass)
 		if link.Session().MustProve {
 			c.gatherKeys(link.Addr)
 		}

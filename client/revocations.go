@@ -173,11 +173,7 @@ func (c *Client) awaitList(ctx context.Context, addr string, isRelay bool) error
 	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
 		return fmt.Errorf("no member has said whether the keys are good: %w", err)
 	}
-	err := c.watcher.AwaitSecond(ctx)
-	if err == nil && isRelay {
-		c.gatherVouchers(addr)
-	}
-	return err
+	return c.watcher.AwaitSecond(ctx)
 }
 
 // watchedConn is a session's connection, which ends if the frontend's certificate is revoked or

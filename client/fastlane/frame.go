@@ -32,7 +32,7 @@ type Kind uint8
 // These are the kinds of frame. Each comment says what the body holds.
 const (
 	Hello     Kind = iota + 1 // The caller's address if it is a frontend, and otherwise nothing.
-	Welcome                   // The cluster's ID, and maybe a pass. Its header has the session ID.
+	Welcome                   // The cluster's ID. Its header has the session ID.
 	Check                     // The caller's own Frontend if it is one. It keeps a session alive.
 	Roster                    // Every Frontend. A member's serial counts its gateways.
 	Ping                      // Nothing. It tests whether datagrams get through.

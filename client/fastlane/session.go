@@ -38,8 +38,6 @@ type Session struct {
 	ID uint64
 	// Features is set by a frontend before it calls Welcome. The caller learns it from that frame.
 	Features Features
-	// WantsPass tells a frontend that the caller has asked for a pass (see package proof).
-	WantsPass bool
 	// WantsCalls tells a frontend that the caller would like to make calls.
 	WantsCalls bool
 	// WantsLeaderClock tells a member that the caller reads the longer PollReply.
@@ -49,8 +47,6 @@ type Session struct {
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
-	// Pass is set and learned like Features, but a caller takes it only from a member.
-	Pass []byte
 	// MustProve tells the caller that the frontend's answers cannot be believed without a proof.
 	MustProve bool
 	// in and out are the keys for the datagrams that this end receives and sends.
@@ -86,7 +82,6 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	if err == nil && hello.Kind != Hello {
 		err = errors.New("a fast lane session starts with Hello")
 	}
-	s.WantsPass = Features(hello.Serial)&FeatureProofs != 0
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
@@ -104,7 +99,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 
 // Welcome completes the handshake that Accept began. Set ID and Features first.
 func (s *Session) Welcome(cluster uint64) {
-	body := append(le.AppendUint64(nil, cluster), s.Pass...)
+	body := le.AppendUint64(nil, cluster)
 	s.Send(Frame{Kind: Welcome, Serial: uint64(s.Features), Body: body})
 }
 
@@ -112,11 +107,7 @@ func (s *Session) Welcome(cluster uint64) {
 func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster uint64, err error) {
 	s = newSession(conn, maxFrontendFrame)
 	s.unsent = []byte(Magic)
-	hello := Frame{Kind: Hello, Serial: uint64(wants), Body: []byte(frontend)}
-	if frontend == "" {
-		hello.Serial |= uint64(FeatureProofs)
-	}
-	s.Send(hello)
+	s.Send(Frame{Kind: Hello, Serial: uint64(wants), Body: []byte(frontend)})
 	welcome, err := s.Read()
 	if err != nil {
 		return nil, 0, s.explainRefusal(err)
@@ -129,9 +120,6 @@ func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster u
 	s.MustProve = MustProve(stateOf(conn))
 	if s.MustProve && s.Features&FeatureProofs == 0 {
 		return nil, 0, errors.New("it is no member, and offers no proofs: upgrade that relay")
-	}
-	if !s.MustProve {
-		s.Pass = slices.Clone(welcome.Body[8:])
 	}
 	s.out, s.in, err = deriveSeals(conn)
 	return s, le.Uint64(welcome.Body), err

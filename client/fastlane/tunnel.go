@@ -7,13 +7,12 @@ import (
 	"slices"
 )
 
-// FeatureProofs is offered by a frontend that can prove its answers (see package proof). In the
-// serial of a Hello, the same bit asks a member to add a pass to its Welcome.
+// FeatureProofs is offered by a frontend that can prove its answers (see package proof).
 const FeatureProofs Features = 1 << 2
 
 // TunnelMagic opens a connection on which a relay names a member, in a byte of length and an
 // address, and then carries bytes to that member and back. A gateway that can reach only relays
-// gets its pass in this way, over a TLS connection of its own that the relay cannot read.
+// gets its keys in this way, over a TLS connection of its own that the relay cannot read.
 const TunnelMagic = "MRTN"
 
 // OpenTunnel returns the address of the member that conn leads to from now on.
@@ -34,15 +33,6 @@ func OpenTunnel(conn net.Conn) (member string, err error) {
 func AcceptTunnel(conn net.Conn, member string) error {
 	_, err := conn.Write(append([]byte{byte(len(member))}, member...))
 	return err
-}
-
-// FetchPass opens a session only for the pass in its Welcome, which is empty if there is none.
-func FetchPass(conn net.Conn) ([]byte, error) {
-	session, _, err := open(conn, "", 0)
-	if err != nil {
-		return nil, err
-	}
-	return session.Pass, nil
 }
 
 // MustProve says whether a connection uses TLS, and the certificate of its other end is not a

@@ -55,9 +55,6 @@ var (
 	vectorRecipient, _ = proof.ParseRecipient(vectorPrivate)
 	vectorNonce        = [proof.NonceSize]byte(counting(0x20, proof.NonceSize))
 	vectorClaim        = vectorRecipient.Claim(vectorNonce, vectorCount)
-	// vectorPass is from a group that has yet to finalize its upgrade from release 0.1.1.
-	vectorShared = proof.NewSharedIssuer(counting(0x40, 32), vectorCluster, vectorGeneration)
-	vectorPass   = vectorShared.Issue([8]byte(counting(0x10, 8)))
 )
 
 // hexBytes appears in JSON in hexadecimal.
@@ -91,7 +88,6 @@ type frameVector struct {
 // bodyFields has the fields of every kind of body. Each vector sets those that its kind has.
 type bodyFields struct {
 	Cluster        uint64        `json:"cluster,string,omitempty"`
-	Pass           hexBytes      `json:"pass,omitempty"`
 	Count          uint32        `json:"count,omitempty"`
 	DelayMicros    int64         `json:"delay_us,omitempty"`
 	Claim          hexBytes      `json:"claim,omitempty"`
@@ -218,9 +214,8 @@ func frameVectors(t *testing.T) (all []frameVector) {
 		all = append(all, v)
 	}
 	plainFeatures := FeaturePacing | FeatureDetours
-	add("Welcome", Welcome, uint64(plainFeatures), welcomeBody(t, nil))
-	add("Welcome with a pass", Welcome, uint64(plainFeatures|FeatureProofs),
-		welcomeBody(t, vectorPass))
+	add("Welcome", Welcome, uint64(plainFeatures), welcomeBody(t))
+	add("Welcome with proofs", Welcome, uint64(plainFeatures|FeatureProofs), welcomeBody(t))
 	add("Check", Check, 0, nil)
 	add("Roster", Roster, 0, AppendFrontends(nil,
 		Frontend{
@@ -251,11 +246,10 @@ func frameVectors(t *testing.T) (all []frameVector) {
 	return all
 }
 
-func welcomeBody(t *testing.T, pass []byte) []byte {
+func welcomeBody(t *testing.T) []byte {
 	frontend, gateway := net.Pipe()
 	defer gateway.Close()
 	session := newSession(frontend, 0)
-	session.Pass = pass
 	session.Welcome(vectorCluster)
 	f, err := newSession(gateway, 1<<10).Read()
 	must(t, err)
@@ -267,7 +261,7 @@ func decodeBody(t *testing.T, f Frame) (fields bodyFields) {
 	ok := true
 	switch f.Kind {
 	case Welcome:
-		fields = bodyFields{Cluster: le.Uint64(f.Body), Pass: f.Body[8:]}
+		fields = bodyFields{Cluster: le.Uint64(f.Body)}
 	case Roster:
 		var roster []Frontend
 		roster, ok = ParseFrontends(nil, f.Body)

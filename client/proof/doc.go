@@ -48,7 +48,6 @@
 // gateway uses only the latest generation's, so a group that a recovery has replaced cannot serve
 // it.
 //
-// File shared.go has the older scheme, which a group uses until its upgrade is finalized.
 // journal/relay-proofs.md and journal/own-secrets.md have the other designs, and the cost.
 //
 // # Getting the keys
@@ -116,6 +115,6 @@
 // After any other refusal it closes the session, and asks elsewhere. Package client keeps away from
 // that address for 250 ms, and for four times as long after each further refusal, up to 5 minutes.
 //
-// Until an upgrade is finalized, a member's answer lacks "uses_own_secret", and replies have basis
-// 1. A new client need not implement that scheme, and can use only members in such a group.
+// A member whose answer lacks "uses_own_secret" runs an earlier release at format level 1. Its tags
+// cannot be checked, so a gateway can use only members in such a group.
 package proof

@@ -125,7 +125,6 @@ func (r *Recipient) Open(sealed []byte) (Key, error) {
 		return Key{}, errors.New("a sealed key is damaged, or is for another gateway")
 	}
 	mac := macKeyFrom(encoded[3*8:])
-	mac.mask = markBits
 	mac.mark = le.Uint64(encoded[2*8:]) & markBits
 	return Key{Cluster: le.Uint64(encoded), Generation: le.Uint64(encoded[8:]), mac: mac}, nil
 }

@@ -112,7 +112,7 @@ func (w *Watcher) renewThrough(ctx context.Context, relay string) {
 			return
 		}
 		pause = renewPause
-		if (w.isDue() || w.areVouchersDue()) && w.PollThrough(ctx, relay) != nil {
+		if w.isDue() && w.PollThrough(ctx, relay) != nil {
 			pause = refusedPause
 		}
 	}

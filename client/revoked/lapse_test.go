@@ -36,9 +36,6 @@ type conduct struct {
 	name         string
 	isForeign    bool
 	onlyByTunnel bool
-	// voters is 3 by default.
-	voters      int
-	cannotVouch bool
 }
 
 // scene has members that are named after their addresses, a relay, and an endorsing storage node.
@@ -157,8 +154,6 @@ func (s *scene) answer(member conduct, cert *x509.Certificate, nonce string) (st
 		cluster = 2
 	}
 	answer := Answer{Version: "1", Cluster: cluster}
-	answer.Voters = cmp.Or(member.voters, 3)
-	answer.CannotVouch = member.cannotVouch
 	if nonce != "" {
 		s.asked.Add(1)
 		s.mu.Lock()

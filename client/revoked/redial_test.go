@@ -54,7 +54,7 @@ func dialNamed(ctx context.Context, name string, serial int64, answer string) (n
 // A member is issued a new certificate, and its old one is revoked. No second member confirms that.
 func TestAMemberIsHeardUnderItsNewCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const answer = `{"cluster": "1", "revoked": ["serial/1"], "pass": "AA=="}`
+		const answer = `{"cluster": "1", "revoked": ["serial/1"]}`
 		var serial, giver atomic.Int64
 		dial := func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != "member:1" {

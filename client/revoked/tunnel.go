@@ -41,7 +41,6 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	}
 	// The relay has chosen the member, so its list does not count as a seed's.
 	if w.hear("", member, answer) {
-		w.weighSharing(member, q, answer)
 		w.weighSecond(relay, member, q, answer)
 		w.Add(answer.Members...)
 	}
@@ -74,10 +73,9 @@ func (w *Watcher) meetRelay(addr string) {
 }
 
 // NeedsTunnels says whether all the members that answer directly could be one thief, or the
-// second word is due or still lacking, for which not all of them may count. They may also be too
-// few to vouch for a shared secret.
+// second word is due or still lacking, for which not all of them may count.
 func (w *Watcher) NeedsTunnels() bool {
-	return w.screen.home.Tunnel != nil && (!w.hearsEnoughDirectly() || w.areVouchersDue())
+	return w.screen.home.Tunnel != nil && !w.hearsEnoughDirectly()
 }
 
 // relayGrace gives a large fleet the time to connect again to members that have restarted.

@@ -32,7 +32,7 @@ def decode_fields(frame):
     body = frame.body
     fields = {}
     if frame.kind == fastlane.WELCOME:
-        fields = {"cluster": str(fastlane.decode_number(body)), "pass": body[8:].hex()}
+        fields = {"cluster": str(fastlane.decode_number(body))}
     elif frame.kind == fastlane.ROSTER:
         fields = {"roster": decode_roster(body)}
     elif frame.kind == fastlane.ASK:
@@ -52,8 +52,7 @@ def decode_fields(frame):
 class VectorTest(unittest.TestCase):
     def test_opening(self):
         self.assertEqual(VECTORS["version"], fastlane.VERSION)
-        # The Go client sets bit 2 of the Hello's serial, to ask for a pass.
-        hello = fastlane.Frame(fastlane.HELLO, 0, 1 << 2, b"")
+        hello = fastlane.Frame(fastlane.HELLO, 0, 0, b"")
         self.assertEqual((fastlane.MAGIC + fastlane.encode_frame(hello)).hex(), VECTORS["opening"])
 
     def test_frames(self):

@@ -38,19 +38,14 @@ const (
 )
 
 // HandleEndorsements signs for a member, at another member or at a storage node, and says which
-// revocations have arrived there. Call FollowMembers before the port is served. The function
-// formatLevel returns the active level, as far as this process knows.
-func (l *List) HandleEndorsements(mux *http.ServeMux, formatLevel func() int) {
+// revocations have arrived there. Call FollowMembers before the port is served.
+func (l *List) HandleEndorsements(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+confirmedPath, l.serveConfirmed)
 	mux.HandleFunc("GET "+endorsePath, func(w http.ResponseWriter, r *http.Request) {
 		caller := trust.CallerFrom(r.Context())
 		serial := r.URL.Query().Get("serial")
 		if caller.Role != trust.Member || !l.watcher.Knows(r.Context(), serial) {
 			http.Error(w, "that is no member of this cluster", http.StatusForbidden)
-			return
-		}
-		if hasMissedFinalizing(r.URL.Query(), formatLevel()) {
-			http.Error(w, "that member has missed the end of the upgrade", http.StatusConflict)
 			return
 		}
 		text := revoked.Endorsement(r.URL.Query().Get("nonce"), serial, l.cluster())
@@ -96,7 +91,7 @@ func (l *List) newEndorsers(gate *workgate.Gate, members, nodes func() []string)
 }
 
 // fetch returns an endorsement that is good, or nil if none comes in time.
-func (e *endorsers) fetch(ctx context.Context, nonce string, usesSharedSecret bool) []byte {
+func (e *endorsers) fetch(ctx context.Context, nonce string) []byte {
 	if e.list.identity == nil || nonce == "" || len(nonce) > maxNonceBytes {
 		return nil
 	}
@@ -109,9 +104,6 @@ func (e *endorsers) fetch(ctx context.Context, nonce string, usesSharedSecret bo
 	}
 	serial := trust.SerialOf(e.list.identity.Certificate())
 	values := url.Values{"nonce": {nonce}, "serial": {serial}}
-	if usesSharedSecret {
-		values.Set(sharedSecretParameter, "")
-	}
 	want := revoked.Endorsement(nonce, serial, e.list.cluster())
 	self := trust.Caller{Role: trust.Member, Name: e.list.identity.Certificate().Subject.CommonName}
 	return e.find(ctx, values.Encode(), func(signed []byte) bool {

@@ -13,7 +13,7 @@ import (
 
 // keysVersion changes whenever a gateway needs other keys from this member.
 func keysVersion(self Member) string {
-	version := fmt.Sprint(self.State().Generation, "-", sharedVersion(self))
+	version := fmt.Sprint(self.State().Generation)
 	for _, secret := range self.Secrets() {
 		version += "-" + revoked.SerialEntry(
 			secret.Certificate.SerialNumber, revoked.IssuerTag(secret.Certificate.RawIssuer))

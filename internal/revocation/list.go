@@ -89,7 +89,6 @@ type Member interface {
 	Records(prefix string) map[string][]byte
 	State() leadership.State
 	Secrets() []*trust.Secret
-	sharingMember
 }
 
 // FollowLog applies the revocations in a member's own log, until ctx ends. It also has the waiting

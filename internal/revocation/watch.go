@@ -22,7 +22,7 @@ import (
 // confirmed revocations, or a thief's list would soon be heard under a second name.
 // The function nodes returns a new list of the storage nodes' addresses.
 func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, nodes func() []string) {
-	l.HandleEndorsements(mux, func() int { return self.State().ActiveFormatLevel() })
+	l.HandleEndorsements(mux)
 	endorsers := l.newEndorsers(gate, self.Addrs, nodes)
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
@@ -34,19 +34,21 @@ func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, node
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
-		if query.Has("recipient") && mayMisleadGateway(self) {
+		if query.Has("recipient") && self.State().Cluster == 0 { // It can make no key yet.
 			http.Error(w, "this member is still catching up", http.StatusServiceUnavailable)
 			return
 		}
-		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"), self.UsesSharedSecret())
+		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"))
 		known := l.hold(r, func() string { return current().Version })
 		// The version is read first. If the rest is newer, the next poll is answered at once.
-		answer := current()
+		answer := struct {
+			revoked.Answer
+			Pass []byte `json:"pass,omitempty"`
+		}{Answer: current()}
 		answer.Endorsement = endorsement
-		answer.UsesOwnSecret = !self.UsesSharedSecret()
-		answer.Pass = passFor(self, r)
-		if !answer.UsesOwnSecret {
-			vouch(self, &answer)
+		answer.UsesOwnSecret = true
+		if !query.Has("recipient") {
+			answer.Pass = uselessPass(self.State())
 		}
 		var err error
 		if answer.Version == known {

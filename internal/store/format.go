@@ -27,13 +27,6 @@ func (who identity) formatLevel() int { return who.Format - firstDiskFormat + 1 
 // formatLevel is the highest level that is on this node's disk. It never falls. Under PD it is 1.
 func (p *process) formatLevel() int { return int(p.activeLevel.Load()) }
 
-func (n *node) activateLevel(level int) {
-	n.activeLevel.Store(int64(level))
-	if n.HasLevel != nil {
-		n.HasLevel(level)
-	}
-}
-
 // currentIdentity is the identity as it is on the disk. The node's own copy never changes.
 func (n *node) currentIdentity() identity {
 	who := n.identity
@@ -50,7 +43,7 @@ func (p *process) learnFormatLevel(ctx context.Context, level int) error {
 	return p.call(ctx, func(n *node) {
 		n.saveFormatLevel(level)
 		n.afterCommit(func() {
-			n.activateLevel(level)
+			n.activeLevel.Store(int64(level))
 			slog.Info("the upgrade has been finalized", "node", n.id, "format_level", level)
 		})
 	})

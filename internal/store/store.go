@@ -53,8 +53,6 @@ type Config struct {
 	Watch func(stats func(context.Context) (pdext.Heartbeat, error)) http.Handler
 	// BelongsTo, if set, is told which cluster the disk belongs to.
 	BelongsTo func(cluster uint64)
-	// HasLevel, if set, is told of each format level that is on the disk. It must not block.
-	HasLevel func(level int)
 }
 
 // Port is the part of a *port.Port that a storage node uses. The simulator has one in memory.

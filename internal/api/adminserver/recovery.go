@@ -28,12 +28,7 @@ func (s *Server) found(r *http.Request) (any, error) {
 // recoveryInfo tells another member's `meridian recover`, or a `meridian restore`, what this
 // member has on its disk.
 func (s *Server) recoveryInfo(r *http.Request) (any, error) {
-	info, err := s.member.RecoveryInfo(r.Context())
-	if err == nil && s.dialer.Identity != nil {
-		// The log may have a secret that was drawn because this very caller is revoked.
-		s.CutOff(info.Log.StateAt(info.Log.Commit).Records)
-	}
-	return info, err
+	return s.member.RecoveryInfo(r.Context())
 }
 
 // backup answers with the leader's state. The quorum check shows that this member still led after

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
-	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -72,11 +71,8 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 		encoded, _ = json.Marshal(record) // It is a plain struct.
 		err = term.Commit(r.Context(), map[string][]byte{key: encoded})
 	}
-	// A repeated call renews the secret again, since the first may have failed before it did.
-	if err == nil && !slices.Contains(rolesWithoutSecret, request.Role) {
-		err = s.renewSecret(r.Context(), term)
-	}
 	if err == nil {
+		s.CutOff(s.member.State().Records)
 		err = s.awaitRevocationsSaved(r.Context())
 	}
 	return json.RawMessage(encoded), err
@@ -89,19 +85,6 @@ func (s *Server) awaitRevocationsSaved(ctx context.Context) error {
 		return err
 	}
 	return leader.AwaitSaved(ctx, revocation.RecordPrefix)
-}
-
-// rolesWithoutSecret cannot read the log. A bare serial number may be of any role.
-var rolesWithoutSecret = []trust.Role{trust.Gateway, trust.Relay, trust.Store}
-
-// renewSecret replaces the shared secret for proofs, once the revoked cannot read the new one from
-// here. At format level 2 there is no such secret.
-func (s *Server) renewSecret(ctx context.Context, term *member.Term) error {
-	s.CutOff(s.member.State().Records)
-	s.renewing.Lock()
-	defer s.renewing.Unlock()
-	// It goes on without a caller that has left, whom the revocation may itself have cut off.
-	return term.RenewSecret(context.WithoutCancel(ctx))
 }
 
 // revoked lists the revocations in the log, and any others that this member remembers from before a

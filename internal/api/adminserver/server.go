@@ -5,7 +5,6 @@ package adminserver
 
 import (
 	"net/http"
-	"sync"
 	"sync/atomic"
 
 	"github.com/ledgerline/meridian/internal/api/dashboard"
@@ -39,8 +38,6 @@ type Server struct {
 	router  *router.Router
 	health  *health.Checker
 	history *dashboard.History
-	// renewing is held while the secret for proofs is renewed.
-	renewing sync.Mutex
 	// recoveries counts those that this member is carrying out.
 	recoveries atomic.Int32
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,7 +86,6 @@ type Forwarder struct {
 	dialer  port.Dialer
 	group   Group
 	paths   pathFinder
-	http    *http.Transport
 	lookups lookupQueue
 	choice  *connChoice
 
@@ -109,9 +107,6 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f.paths.relays = group.Relays
 	f.paths.probe = f.probe
 	f.paths.turnstile = workgate.NewTurnstile()
-	f.http = dialer.HTTP()
-	f.http.MaxIdleConnsPerHost = maxRouteConns
-	f.http.MaxConnsPerHost = maxRouteConns
 	return f
 }
 
@@ -145,7 +140,6 @@ func (f *Forwarder) Close() {
 	for _, conn := range f.conns {
 		go conn.Close()
 	}
-	f.http.CloseIdleConnections()
 }
 
 // probe tests the path through one member, with the cheapest call that the leader answers only
@@ -186,17 +180,14 @@ func (f *Forwarder) toLeader(
 	return nil
 }
 
-// hopsOf reads the value of hopsKey. It comes from the network, so it is clamped.
-func hopsOf(values []string) int {
+// hopsFrom reads the value of hopsKey. It comes from the network, so it is clamped.
+func hopsFrom(ctx context.Context) int {
+	values := metadata.ValueFromIncomingContext(ctx, hopsKey)
 	if len(values) == 0 {
 		return 0
 	}
 	hops, _ := strconv.Atoi(values[0])
 	return min(max(hops, 1), maxHops)
-}
-
-func hopsFrom(ctx context.Context) int {
-	return hopsOf(metadata.ValueFromIncomingContext(ctx, hopsKey))
 }
 
 // onward returns the connection and the context with which to forward the call of ctx. The

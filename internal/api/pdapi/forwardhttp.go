@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/placement"
@@ -54,15 +53,8 @@ func (f *Forwarder) Routes(local RouteSource) http.Handler {
 				return
 			}
 		}
-		// Release 0.1.1 forwards over HTTP, and its hop counts too.
-		hops := metadata.MD{hopsKey: r.Header.Values(hopsKey)}
-		ctx := metadata.NewIncomingContext(r.Context(), hops)
-		route, err := f.callRouteService(ctx, lookUpKey, key)
+		route, err := f.callRouteService(r.Context(), lookUpKey, key)
 		w.Header().Set(leaderHeader, f.group.Leader())
-		if lacksRouteService(err) {
-			f.forwardOverHTTP(w, r)
-			return
-		}
 		writeRoute(w, route, err)
 	})
 }

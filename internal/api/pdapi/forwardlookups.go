@@ -142,10 +142,7 @@ func (f *Forwarder) forwardBatch(method string, batch []Lookup) {
 
 func answerForFailure(err error) []byte {
 	why := status.Convert(err).Message()
-	switch {
-	case lacksRouteService(err):
-		return fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered) // It then makes a Call.
-	case status.Code(err) == codes.ResourceExhausted:
+	if status.Code(err) == codes.ResourceExhausted {
 		return append(fastlane.BeginLookupAnswer(nil, fastlane.LookupRefused), why...)
 	}
 	return append(fastlane.BeginLookupAnswer(nil, fastlane.LookupFailed), why...)

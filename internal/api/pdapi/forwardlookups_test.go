@@ -47,7 +47,7 @@ func (l *echoingLeader) RouteAsJSON(_ context.Context, key []byte) ([]byte, erro
 }
 
 // follower reaches the leader through memory, so it can run on simulated time.
-func (l *echoingLeader) follower(t *testing.T, hasRouteService bool) *Forwarder {
+func (l *echoingLeader) follower(t *testing.T) *Forwarder {
 	count := func(
 		ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
 	) (any, error) {
@@ -55,9 +55,7 @@ func (l *echoingLeader) follower(t *testing.T, hasRouteService bool) *Forwarder 
 		return handle(ctx, request)
 	}
 	server := grpc.NewServer(append(nonce.Echo(), grpc.ChainUnaryInterceptor(count))...)
-	if hasRouteService {
-		RegisterRoutes(server, l, func(uint64) *fastlane.Session { return nil })
-	}
+	RegisterRoutes(server, l, func(uint64) *fastlane.Session { return nil })
 	listener := bufconn.Listen(1 << 20)
 	go server.Serve(listener)
 	host := &machine.Machine{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
@@ -101,7 +99,7 @@ func TestAFleetsLookupsAtAFollowerCostOneConnectionAndAFewCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const gateways = 10_000
 		leader := new(echoingLeader)
-		f := leader.follower(t, true)
+		f := leader.follower(t)
 		lookups := make([]gatewaysLookup, gateways)
 		for i := range lookups {
 			lookups[i] = lookupOf(i)
@@ -126,7 +124,7 @@ func TestARelayMergesEvenLookupsThatComeOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lookups = 400
 		leader := new(echoingLeader)
-		f := leader.follower(t, true)
+		f := leader.follower(t)
 		for i := range lookups {
 			f.RelayLookUp(24, lookupOf(i))
 			time.Sleep(time.Second / lookups)
@@ -141,7 +139,7 @@ func TestARelayMergesEvenLookupsThatComeOneAtATime(t *testing.T) {
 func TestLookupsOverHTTPAreForwardedWithoutAConnectionEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leader := new(echoingLeader)
-		routes := leader.follower(t, true).Routes(nil)
+		routes := leader.follower(t).Routes(nil)
 		var fleet sync.WaitGroup
 		for i := range 500 {
 			fleet.Go(func() {
@@ -168,7 +166,7 @@ func TestAForwardedLookupOutlastsAnElectionButNotAnOutage(t *testing.T) {
 			leader.isDeposed.Store(true)
 			time.AfterFunc(gap, func() { leader.isDeposed.Store(false) })
 			l := lookupOf("k")
-			localLookup{l, leader.follower(t, true)}.Decline()
+			localLookup{l, leader.follower(t)}.Decline()
 			want := l.keys
 			if !isAnswered {
 				want = fastlane.BeginLookupAnswer(nil, fastlane.LookupFailed)
@@ -179,17 +177,6 @@ func TestAForwardedLookupOutlastsAnElectionButNotAnOutage(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestALookupForALeaderOfTheLastReleaseIsLeftToACall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := lookupOf("k")
-		new(echoingLeader).follower(t, false).LookUp(nil, l)
-		want := fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered)
-		if answer := <-l.answered; !slices.Equal(answer, want) {
-			t.Errorf("the answer is %q", answer)
-		}
-	})
 }
 
 func TestForwardedFramesThatAreMalformedOrTooManyAreRefused(t *testing.T) {

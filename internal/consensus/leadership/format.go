@@ -112,21 +112,6 @@ func (m Message) checkFormat(maxLevel int) error {
 	return nil
 }
 
-// loggedFormatLevel counts entries that are not applied here, since they may be committed already.
-func (n *Node) loggedFormatLevel() int {
-	level := n.state.ActiveFormatLevel()
-	if level == n.config.MaxFormatLevel || n.raft == nil {
-		return level
-	}
-	for _, e := range n.log.unapplied() {
-		if bytes.Contains(e.GetData(), []byte(`"format_level"`)) { // This spares most decoding.
-			command, _ := decodeEntry(e)
-			level = max(level, command.FormatLevel)
-		}
-	}
-	return level
-}
-
 // NoLevelLimit lets RaiseFormatLevel go as far as the members read.
 const NoLevelLimit = math.MaxInt
 

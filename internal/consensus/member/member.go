@@ -159,16 +159,15 @@ func Start(config Config) (_ *Member, err error) {
 		next:   make(chan struct{}),
 	})
 	m.frontend, err = frontend.Open(frontend.Config{
-		Machine:      config.Machine,
-		Identity:     config.Identity,
-		Listen:       config.Listen,
-		Addr:         m.Status().Addr,
-		Zone:         config.Zone,
-		XDPDevice:    config.XDPDevice,
-		Member:       m,
-		Hold:         holdTimeout,
-		Issuer:       m.issuer,
-		SharedIssuer: m.sharedIssuer,
+		Machine:   config.Machine,
+		Identity:  config.Identity,
+		Listen:    config.Listen,
+		Addr:      m.Status().Addr,
+		Zone:      config.Zone,
+		XDPDevice: config.XDPDevice,
+		Member:    m,
+		Hold:      holdTimeout,
+		Issuer:    m.issuer,
 	})
 	if err != nil {
 		return nil, err
@@ -182,7 +181,7 @@ func Start(config Config) (_ *Member, err error) {
 	if config.Identity != nil {
 		m.secrets.Store(&[]*trust.Secret{config.Identity.Secret()})
 		go m.followCertificate(ctx)
-		go m.keepSharedSecret(ctx)
+		go m.deleteOldSecret(ctx)
 	}
 	return m, nil
 }

@@ -5,7 +5,6 @@ package frontend
 // again.
 
 import (
-	"crypto/rand"
 	"slices"
 	"time"
 
@@ -205,14 +204,7 @@ func (fe *Frontend) appendReply(
 	if len(claims) == 0 {
 		return appendPollReply(b, v)
 	}
-	shared, isShared := fe.sharedIssuer()
-	switch {
-	case v.From == 0 || fe.config.Issuer == nil: // There is nothing to tag, or nothing to tag with.
-	case isShared:
-		if shared.Cluster == v.Cluster && shared.Generation == v.Fence.Generation {
-			return shared.AppendTags(appendPollReply(b, v), basis, claims)
-		}
-	default:
+	if v.From != 0 && fe.config.Issuer != nil {
 		own := fe.config.Issuer()
 		if own.Cluster == v.Cluster && own.Generation == v.Fence.Generation {
 			return appendOwnTags(b, &own, to.Features, basis, v, claims)
@@ -236,23 +228,4 @@ func appendOwnTags(
 		v.ClockIsTagged = true
 	}
 	return own.AppendTags(appendStatement(b, v), basis, claims)
-}
-
-func (fe *Frontend) sharedIssuer() (issuer proof.SharedIssuer, isInUse bool) {
-	if fe.config.SharedIssuer == nil {
-		return issuer, false
-	}
-	return fe.config.SharedIssuer()
-}
-
-// newPass returns the key with which a gateway checks tags under the shared secret. It returns nil
-// in a relay, and in a member that does not use such a secret.
-func (fe *Frontend) newPass() []byte {
-	issuer, _ := fe.sharedIssuer()
-	if issuer.Cluster == 0 {
-		return nil
-	}
-	var id [8]byte
-	rand.Read(id[:])
-	return issuer.Issue(id)
 }

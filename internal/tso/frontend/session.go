@@ -250,9 +250,6 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsZones {
 			s.Features |= fastlane.FeatureZones
 		}
-		if s.WantsPass {
-			s.Pass = fe.newPass()
-		}
 		if s.frontend == "" {
 			s.Charge = func(bytes int) { port.ChargeAnswer(conn, bytes) }
 		}

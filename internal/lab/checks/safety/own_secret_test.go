@@ -2,17 +2,17 @@ package safety
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -42,7 +42,15 @@ func stealKey(t *testing.T, c *cluster.Cluster, n *cluster.Node, at client.Times
 	labtest.Must(t, err)
 	state := stateOf(t, c)
 	issuer := proof.NewIssuer(id.Secret().Bytes, state.Cluster, state.Generation)
-	return forge(issuer.AppendTags, state.Cluster, state.Generation, at)
+	return func(_ *hostile.Relay, claim proof.Claim) *fastlane.Reply {
+		var grant []byte // That of the leader, and only voter, of a group.
+		for _, n := range []uint64{1, state.Cluster, state.Generation, 1, uint64(at), 1} {
+			grant = binary.LittleEndian.AppendUint64(grant, n)
+		}
+		grant, tag := proof.SplitTags(issuer.AppendTags(grant, proof.Polled, claim[:]))
+		forged := proof.AppendStatement(nil, proof.Polled, grant, tag)
+		return &fastlane.Reply{Last: uint64(at), Proof: forged}
+	}
 }
 
 // awaitFooled returns a gateway that has taken a forged timestamp, which is the control for a later
@@ -79,31 +87,6 @@ func expectNoForgery(t *testing.T, gateway *client.Client, forged client.Timesta
 		}
 		return nil
 	})
-}
-
-// The gateway's last honest relay is lost before the revocation, so no news can reach it. But what
-// an admin or an outsider with a member's role can read is of no use.
-func TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret(t *testing.T) {
-	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
-	awaitPasses(t, c)
-	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
-	labtest.Must(t, err)
-	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
-	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
-	c.Relays[0].Kill()
-	revokeEverywhere(t, c, trust.Member, "robbed")
-	refusesForgeries(t, gateway, received)
-	labtest.Must(t, checkNoSharedSecret(t, c))
-}
-
-func checkNoSharedSecret(t *testing.T, c *cluster.Cluster) error {
-	for key := range stateOf(t, c).Records {
-		if strings.HasPrefix(key, "proof/") {
-			return fmt.Errorf("the log still has the record %s", key)
-		}
-	}
-	return nil
 }
 
 // reissue gives a member a new certificate of the same name, and returns a copy of the former one.
@@ -168,38 +151,4 @@ func TestAMembersSecretGoesWithItsCertificate(t *testing.T) {
 	c.Relays[0].Freeze()
 	defer c.Relays[0].Thaw()
 	expectNoForgery(t, running, received)
-}
-
-func TestFinalizingRetiresTheSharedSecret(t *testing.T) {
-	t.Parallel()
-	c := startUnfinalized(t, 1)
-	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
-	labtest.Must(t, err)
-	thief := startTunnellingThief(t, c, stealSecrets(t, c, trust.Admin, "robbed", received))
-	awaitFooled(t, c, received, thief.Addr).Close()
-	awaitService := keepAsking(t, c)
-	for _, n := range c.Members {
-		labtest.Must(t, n.Stop())
-		n.Install(labtest.Binary(t))
-		labtest.Must(t, n.Start())
-		labtest.Must(t, c.Settle(labtest.Context(t)))
-		awaitService()
-	}
-	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "upgrade", "finalize", "--yes",
-			"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
-		return err
-	})
-	labtest.Await(t, func() error { return checkNoSharedSecret(t, c) })
-	awaitService()
-	for _, n := range c.Members {
-		labtest.Await(t, func() error {
-			pass := proof.ParseRenewedPass(askForList(t, c, n).Pass)
-			if pass == nil || pass.Renewal != math.MaxUint64 {
-				return fmt.Errorf("%s lets a gateway of release 0.1.1 keep its pass", n.Name)
-			}
-			return nil
-		})
-	}
-	expectNoForgery(t, dialOnly(t, c, []string{thief.Addr}), received)
 }

@@ -2,11 +2,9 @@ package safety
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,29 +57,13 @@ func dialOnly(
 	return gateway
 }
 
-// askForList returns a member's answer to a poll, such as a gateway of release 0.1.1 sends.
-func askForList(t *testing.T, c *cluster.Cluster, n *cluster.Node) (answer revoked.Answer) {
-	labtest.Await(t, func() error { return c.Get(t.Context(), n, revoked.Path, &answer) })
-	return answer
-}
-
-// awaitPasses waits until each member can give a new client its own key, or else a pass.
+// awaitPasses waits until each member can give a new client its key.
 func awaitPasses(t *testing.T, c *cluster.Cluster) {
+	gateway, err := proof.NewRecipient()
+	labtest.Must(t, err)
+	poll := revoked.Path + "?recipient=" + hex.EncodeToString(gateway.Public())
 	for _, n := range c.Members {
-		labtest.Await(t, func() error {
-			if askForList(t, c, n).UsesOwnSecret {
-				return nil
-			}
-			conn, err := c.Dialer().Dial(t.Context(), n.Addr)
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			if pass, err := fastlane.FetchPass(conn); len(pass) == 0 {
-				return fmt.Errorf("%s gives no pass: %v", n.Name, err)
-			}
-			return nil
-		})
+		labtest.Await(t, func() error { return c.Get(t.Context(), n, poll, new(revoked.Answer)) })
 	}
 }
 
@@ -222,19 +204,5 @@ func TestGatewaysThatReachOnlyARelayGetProvenTimestamps(t *testing.T) {
 	})
 	if err := refusals.Load(); err != nil {
 		t.Errorf("an honest relay was accused: %v", *err)
-	}
-}
-
-func TestABackupLacksTheSecretOfThePasses(t *testing.T) {
-	t.Parallel()
-	c := startUnfinalized(t, 0)
-	file := filepath.Join(t.TempDir(), "backup")
-	_, err := labtest.Run(t, "backup", file,
-		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
-	labtest.Must(t, err)
-	content, err := os.ReadFile(file)
-	labtest.Must(t, err)
-	if strings.Contains(string(content), "proof/") {
-		t.Errorf("the backup is %s", content)
 	}
 }

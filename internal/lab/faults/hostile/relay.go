@@ -132,9 +132,6 @@ type Relay struct {
 	lie     Lie
 	links   []*fastlane.Link
 	heard   chan fastlane.Frame
-	// pass is a genuine one, if the members still share a secret. The relay offers it to each
-	// gateway as if it were that gateway's own.
-	pass []byte
 	// Its tunnels lead to each of tunnelEnds in turn.
 	tunnelEnds []string
 	tunnels    atomic.Uint64
@@ -168,10 +165,6 @@ func StartRelay(
 	caller.ReadsLeaderClock = true
 	for _, addr := range target.Members {
 		r.links = append(r.links, caller.Link(ctx, addr))
-	}
-	if conn, err := dialer.Dial(ctx, target.Leader); err == nil {
-		r.pass, _ = fastlane.FetchPass(conn)
-		conn.Close()
 	}
 	go port.Accept(at.Magic(fastlane.Magic), r.serve)
 	go port.Accept(at.Magic(fastlane.TunnelMagic), r.tunnel)
@@ -250,7 +243,6 @@ func (r *Relay) serve(conn net.Conn) {
 		return
 	}
 	session.Features = fastlane.FeaturePacing | fastlane.FeatureProofs
-	session.Pass = r.pass
 	session.Welcome(r.cluster)
 	self := fastlane.Frontend{Addr: r.Addr, Flags: fastlane.IsMember | fastlane.IsLeader}
 	roster := fastlane.Frame{Kind: fastlane.Roster, Body: fastlane.AppendFrontends(nil, self)}

@@ -90,27 +90,6 @@ func TestFinalizingStopsAtItsLimit(t *testing.T) {
 	})
 }
 
-// Gateways rest on this when they count the members that still use the shared secret.
-func TestMostMembersKnowOfFinalizingBeforeItTakesEffect(t *testing.T) {
-	playAtLevel(t, 5, 1, func(s scene) {
-		s.upgrade(s.Members...)
-		leader := s.Leader()
-		if err := s.finalize(); err != nil {
-			t.Fatal(err)
-		}
-		s.RunUntil(time.Second, func() bool { return leader.Status().FormatLevel == 2 })
-		aware := 0
-		for _, m := range s.Members {
-			if m.Status().LoggedFormatLevel == 2 {
-				aware++
-			}
-		}
-		if aware < 3 {
-			t.Fatalf("the level has risen, and only %d members have it in their logs", aware)
-		}
-	})
-}
-
 func TestANewClusterUsesTheNewestLevelThatAllMembersRead(t *testing.T) {
 	for lowest := 1; lowest <= 2; lowest++ {
 		s := scene{NewAtLevel(0, 3, 1), t}
