@@ -85,12 +85,13 @@
 //
 // # The leader's clock
 //
-// If both the Hello and the Welcome have bit 4, every PollReply ends with 16 more bytes, after any
-// tags. The first 8 are the group's clock at that member, in Unix milliseconds, or 0. The last 8
-// are the leader's monotonic clock in nanoseconds: in a grant its present reading, and from a
-// follower the latest that it has heard in its term, or else 0. Their top bit is no part of the
-// reading. It says that both readings also stand before the tags, as the end of a proof's
-// statement.
+// A frontend must set bit 4 in its Hello, or it is refused. If the Welcome has that bit too, every
+// PollReply ends with 16 more bytes, after any tags.
+//
+// The first 8 are the group's clock at that member, in Unix milliseconds, or 0. The last 8 are the
+// leader's monotonic clock in nanoseconds: in a grant its present reading, and from a follower the
+// latest that it has heard in its term, or else 0. Their top bit is no part of the reading. It says
+// that both readings also stand before the tags, as the end of a proof's statement.
 //
 // A frontend does not count a reply for a grant of the same term if its reading is ahead of the
 // grant's by more than twice the time that the check has taken, or by more than 500 ms. That is how

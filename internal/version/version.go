@@ -11,6 +11,10 @@ const Release = "0.3.0-dev"
 // it.
 const MaxFormatLevel = 3
 
+// OldestPeerLevel is the format level that another server must read, if it is to run beside this
+// one. Stored data of any level is opened. Tests make builds that read only level 1.
+const OldestPeerLevel = min(2, MaxFormatLevel)
+
 // Commit returns the Git commit of the build, with "-modified" after it if the checkout had
 // uncommitted changes. It returns "unknown" if the program was not built from a Git checkout.
 func Commit() string {

@@ -28,6 +28,8 @@ type Config struct {
 	// Release is the program's version, and MaxFormatLevel the newest format that it reads.
 	Release        string
 	MaxFormatLevel int
+	// OldestPeerLevel is the format that another member must read, or it is not heard.
+	OldestPeerLevel int
 }
 
 // Time is a reading of both of the host's clocks.

@@ -1,15 +1,15 @@
 package leadership
 
-// This file is needed only while a member may run release 0.1.1, which does not know the rules in
-// smalllists.go.
+import "errors"
 
-// smallListsLevel is the format level from which every member knows those rules.
+// ErrTooOld follows the name of a server that does not read the format of Config.OldestPeerLevel.
+var ErrTooOld = errors.New("runs release 0.1.1 or an earlier one, which cannot run beside " +
+	"this one: upgrade through 0.2.0 and finalize, or stop every server and then run the newer " +
+	"version on each (see docs/upgrading.md)")
+
+// smallListsLevel is the format level from which every member knows smalllists.go.
 const smallListsLevel = 2
 
-// mayHaveOlderMembers is true until an upgrade has been finalized. Such a member relies on the
-// length of --peers alone, whichever earlier list its disk is put back to.
+// mayHaveOlderMembers is true while the whole group can still be rolled back to release 0.1.1,
+// which relies on the length of --peers alone, whichever earlier list a disk is put back to.
 func (n *Node) mayHaveOlderMembers() bool { return n.state.ActiveFormatLevel() < smallListsLevel }
-
-// isTakenForVerified judges the evidence of a member that does not say whether it was verified. It
-// lets two voters regroup as they would under that release.
-func isTakenForVerified(e *evidence) bool { return !e.Log.Stale }

@@ -49,10 +49,8 @@ func (n *Node) hasShownVerifiedDisk(voter Member) bool {
 	switch {
 	case voter.Name == n.self.Name:
 		return voter.Voter != 0 && n.verifiedAs() == voter.Voter
-	case e == nil:
+	case e == nil || e.VerifiedAs == nil:
 		return false
-	case e.VerifiedAs == nil:
-		return isTakenForVerified(e)
 	}
 	return voter.Voter != 0 && *e.VerifiedAs == voter.Voter
 }

@@ -141,12 +141,13 @@ func Start(config Config) (_ *Member, err error) {
 		return nil, err
 	}
 	nodeConfig := leadership.Config{
-		Name:           config.Name,
-		Peers:          config.Peers,
-		Zone:           config.Zone,
-		Seed:           rand.Uint64(),
-		Release:        version.Release,
-		MaxFormatLevel: version.MaxFormatLevel,
+		Name:            config.Name,
+		Peers:           config.Peers,
+		Zone:            config.Zone,
+		Seed:            rand.Uint64(),
+		Release:         version.Release,
+		MaxFormatLevel:  version.MaxFormatLevel,
+		OldestPeerLevel: version.OldestPeerLevel,
 	}
 	m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, diskState)
 	if err != nil {

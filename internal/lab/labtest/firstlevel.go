@@ -15,7 +15,7 @@ import (
 
 // BinaryAtFirstLevel is Binary, built to read only format level 1. A cluster that is founded with
 // it is like one that has been upgraded from release 0.1.1 and not yet finalized. To finalize it,
-// install Binary on every server first.
+// first stop every server and install Binary.
 func BinaryAtFirstLevel(t testing.TB) string {
 	t.Helper()
 	dir, err := buildFirstLevelOnce()

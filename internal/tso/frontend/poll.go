@@ -289,7 +289,7 @@ func (l *loop) Settle(o *origin, grant *leadership.PollReply) {
 		return
 	}
 	f := fastlane.Frame{Kind: fastlane.DetourResult, Serial: o.serial}
-	f.Body = l.frontend.appendReply(l.scratch[:0], o.session, proof.Confirmed, grant, o.claims)
+	f.Body = l.frontend.appendReply(l.scratch[:0], proof.Confirmed, grant, o.claims)
 	if o.from.Family == 0 {
 		o.session.Send(f)
 	} else {

@@ -70,11 +70,8 @@ const clockIsTagged = 1 << 63
 // clocksSize is that of the readings of the group's clock and of the leader's.
 const clocksSize = 2 * 8
 
-// appendLeaderClock ends a PollReply frame, for a session with these features.
-func appendLeaderClock(b []byte, v *leadership.PollReply, features fastlane.Features) []byte {
-	if features&fastlane.FeatureLeaderClock == 0 {
-		return b
-	}
+// appendLeaderClock ends a PollReply frame.
+func appendLeaderClock(b []byte, v *leadership.PollReply) []byte {
 	b = le.AppendUint64(b, uint64(v.ClockMillis))
 	if v.ClockIsTagged {
 		return le.AppendUint64(b, uint64(v.LeaderClock)|clockIsTagged)

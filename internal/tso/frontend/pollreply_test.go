@@ -22,9 +22,10 @@ func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 					claimed := make([]byte, claims*proof.ClaimSize)
 					body = issuer.AppendTags(body, proof.Polled, claimed)
 				}
-				body = appendLeaderClock(body, &sent, features)
 				want := sent
-				if features == 0 {
+				if features != 0 {
+					body = appendLeaderClock(body, &sent)
+				} else {
 					want.LeaderClock = 0
 					want.ClockMillis = 0
 				}

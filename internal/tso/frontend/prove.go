@@ -199,29 +199,17 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 // that does not yet have the secret of the reply's generation cannot make tags. It sends an empty
 // reply, which counts for no majority. It sets v.ClockIsTagged.
 func (fe *Frontend) appendReply(
-	b []byte, to *session, basis proof.Basis, v *leadership.PollReply, claims []byte,
+	b []byte, basis proof.Basis, v *leadership.PollReply, claims []byte,
 ) []byte {
 	if len(claims) == 0 {
 		return appendPollReply(b, v)
 	}
-	if v.From != 0 && fe.config.Issuer != nil {
-		own := fe.config.Issuer()
-		if own.Cluster == v.Cluster && own.Generation == v.Fence.Generation {
-			return appendOwnTags(b, &own, to.Features, basis, v, claims)
-		}
+	if v.From == 0 || fe.config.Issuer == nil { // There is nothing to tag, or nothing to tag with.
+		return appendPollReply(b, new(leadership.PollReply))
 	}
-	return appendPollReply(b, new(leadership.PollReply))
-}
-
-// appendOwnTags is appendReply under the member's own secret. A relay of release 0.1.1 cannot carry
-// the leader's clock, without which gateways count no reply to a poll. It gets no tags for those,
-// and so takes detours.
-func appendOwnTags(
-	b []byte, own *proof.Issuer, features fastlane.Features, basis proof.Basis,
-	v *leadership.PollReply, claims []byte,
-) []byte {
-	if basis == proof.Polled && features&fastlane.FeatureLeaderClock == 0 {
-		return appendPollReply(b, v)
+	own := fe.config.Issuer()
+	if own.Cluster != v.Cluster || own.Generation != v.Fence.Generation {
+		return appendPollReply(b, new(leadership.PollReply))
 	}
 	if basis == proof.Polled {
 		basis = proof.Clocked

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/udp"
@@ -199,8 +200,8 @@ func (fe *Frontend) answerPoll(
 		fe.kept.keep(keptPoll{s, serial, count, claims})
 	}
 	reply := state.ReplyToPoll(now, count)
-	body = fe.appendReply(body, s, proof.Polled, &reply, claims)
-	return appendLeaderClock(body, &reply, s.Features)
+	body = fe.appendReply(body, proof.Polled, &reply, claims)
+	return appendLeaderClock(body, &reply)
 }
 
 // Serve takes sessions from the listener for fastlane.Magic, until that is closed.
@@ -237,6 +238,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		err = fmt.Errorf("%s may not act as a frontend: that takes the role relay", caller)
 	case strings.ContainsFunc(frontend, isInNoAddress):
 		err = fmt.Errorf("%.80q is not an address: correct --advertise", frontend)
+	case frontend != "" && !s.WantsLeaderClock:
+		// It would not notice a leader that was put back with its memory.
+		err = fmt.Errorf("%s %w", frontend, leadership.ErrTooOld)
 	case cluster == 0:
 		err = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
 	default:

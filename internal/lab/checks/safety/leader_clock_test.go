@@ -108,20 +108,3 @@ func TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack(t *testing.T) {
 		t.Errorf("%s has confirmed a grant from the leader's past", name)
 	}
 }
-
-// This build's relay is like one of release 0.1.1, which does not ask for the leader's clock.
-func TestARelayThatCannotCarryTheLeadersClockServesByDetours(t *testing.T) {
-	t.Parallel()
-	binary := mutant.Binary(t, mutant.Edit{
-		File: "internal/tso/frontend/frontend.go",
-		Old:  "ReadsLeaderClock = true",
-		New:  "ReadsLeaderClock = fe.config.Member != nil",
-	})
-	c := labtest.Start(t, cluster.Config{Binary: binary, TLS: true, Relays: 1})
-	awaitPasses(t, c)
-	gateway := dialOnly(t, c, []string{c.Relays[0].Addr})
-	record := newRecord(t)
-	for range 200 {
-		record.take(gateway)
-	}
-}

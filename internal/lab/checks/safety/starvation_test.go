@@ -227,7 +227,7 @@ func dialGreedyRelay(t *testing.T, c *cluster.Cluster) *greedyRelay {
 					if f.Kind != fastlane.PollReply {
 						return
 					}
-					if f.Serial%2 == 1 && len(f.Body) > 32 {
+					if f.Serial%2 == 1 && len(f.Body) > 32+16 { // Any reply ends with two clocks.
 						r.grants.Add(1)
 					}
 					s.answered.Store(f.Serial)

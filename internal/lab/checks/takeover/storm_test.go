@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
-	"github.com/ledgerline/meridian/internal/version"
 )
 
 const stormRounds = 30
@@ -138,22 +137,17 @@ func (l *loaded) upgradeAmidHiccups() {
 	l.restartDuringTakeover()
 }
 
-// binaryWithoutKeys is like release 0.1.1: it reads only format level 1, and gives gateways a pass
-// but no member's own key.
-func binaryWithoutKeys(t *testing.T) string {
+// binaryThatFoundsAtLevel1 leaves a cluster as the disks of release 0.1.1 do.
+func binaryThatFoundsAtLevel1(t *testing.T) string {
 	return mutant.Binary(t, mutant.Edit{
-		File: "internal/version/version.go",
-		Old:  fmt.Sprint("MaxFormatLevel = ", version.MaxFormatLevel),
-		New:  "MaxFormatLevel = 1",
-	}, mutant.Edit{
-		File: "internal/revocation/watch.go",
-		Old:  `} else if query.Has("recipient") {`,
-		New:  "} else if false {",
+		File: "internal/consensus/leadership/founding.go",
+		Old:  "FormatLevel: level,",
+		New:  "FormatLevel: min(level, 1),",
 	})
 }
 
-// The relay's gateway reaches no member, so only the proofs tell it of the finalizing.
+// The relay's gateway reaches no member, so it needs proofs at both levels.
 func TestFinalizingAmidFailoversKeepsTheOrder(t *testing.T) {
-	config := cluster.Config{Binary: binaryWithoutKeys(t), Relays: 1, TLS: true}
+	config := cluster.Config{Binary: binaryThatFoundsAtLevel1(t), Relays: 1, TLS: true}
 	startLoaded(t, config).upgradeAmidHiccups()
 }

@@ -151,10 +151,11 @@ func TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized(t *testing.T) {
 	old := labtest.BinaryAtFirstLevel(t)
 	c := labtest.Start(t, cluster.Config{Binary: old, Members: 1, Stores: 1})
 	ctx := labtest.Context(t)
+	labtest.Must(t, c.Stop())
 	for _, n := range c.Nodes() {
 		n.Install(servers(t))
-		labtest.Must(t, errors.Join(n.Stop(), n.Start()))
 	}
+	labtest.Must(t, c.Start(ctx))
 	db := labtest.DB(t, c)
 	labtest.Must(t, db.Put(ctx, []byte("a"), []byte("own")))
 	bare := openClientGo(t, c)

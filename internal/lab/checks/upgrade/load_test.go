@@ -48,8 +48,11 @@ func startLoad(t *testing.T, c *cluster.Cluster) *load {
 		stop:    make(chan struct{}),
 	}
 	for i, n := range frontends {
-		gateway, err := client.Dial(labtest.Context(t), []string{n.Addr},
-			client.WithTLS(c.Dialer().Identity.ClientTLS()))
+		options := []client.Option{client.WithTLS(c.Dialer().Identity.ClientTLS())}
+		if n.Role == cluster.Relay {
+			options = append(options, client.Pinned()) // So every answer must have a proof.
+		}
+		gateway, err := client.Dial(labtest.Context(t), []string{n.Addr}, options...)
 		labtest.Must(t, err)
 		t.Cleanup(func() { gateway.Close() })
 		for range callersPerGateway {

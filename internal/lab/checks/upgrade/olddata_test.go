@@ -23,22 +23,28 @@ type oldData struct {
 
 const rowPrefix = "row/"
 
-// No process of the old release runs beside the new ones, since those of 0.1.0 may not.
+// No server of the old release runs beside the new ones, since those of level 1 may not.
 func TestTheDisksAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
-	releases := []labtest.Release{labtest.Release010, labtest.Release011, labtest.Release020Dev}
-	for _, release := range releases {
+	// The first release of a history founds the cluster, and none of them finalizes.
+	for name, history := range map[string][]labtest.Release{
+		"0.1.0":             {labtest.Release010},
+		"0.1.1":             {labtest.Release011},
+		"0.2.0-dev":         {labtest.Release020Dev},
+		"0.2.0":             {labtest.Release020},
+		"0.2.0-unfinalized": {labtest.Release011, labtest.Release020},
+	} {
 		for _, ending := range []string{"stopped", "power-cut"} {
-			t.Run(string(release)+"/"+ending, func(t *testing.T) {
+			t.Run(name+"/"+ending, func(t *testing.T) {
 				t.Parallel()
-				openOldData(t, release, ending == "stopped")
+				openOldData(t, history, ending == "stopped")
 			})
 		}
 	}
 }
 
-func openOldData(t *testing.T, release labtest.Release, stopsCleanly bool) {
-	old := release.Binary(t)
-	takesRawWrites := release != labtest.Release020Dev
+func openOldData(t *testing.T, history []labtest.Release, stopsCleanly bool) {
+	old := history[0].Binary(t)
+	takesRawWrites := history[0] == labtest.Release010 || history[0] == labtest.Release011
 	config := cluster.Config{Dir: t.TempDir(), Binary: old, Stores: 3, Ranges: 2}
 	d := &oldData{rawScene: startRawScene(t, config), rows: map[string]string{}}
 	d.operate(old, "range", "split", "--key", rowPrefix+"050")
@@ -52,6 +58,13 @@ func openOldData(t *testing.T, release labtest.Release, stopsCleanly bool) {
 	d.writeRows(1)
 	if takesRawWrites {
 		d.writeEveryKind("before/")
+	}
+	for _, later := range history[1:] {
+		old = later.Binary(t)
+		config.Binary = old
+		takesRawWrites = false
+		d.restartAll(old)
+		d.expectStatus("use format level 1")
 	}
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Must(t, os.WriteFile(backup, d.backUp(old), 0o600))
@@ -82,6 +95,7 @@ func openOldData(t *testing.T, release labtest.Release, stopsCleanly bool) {
 	labtest.Must(t, d.Start(labtest.Context(t)))
 	d.connect()
 	d.expectWhole("under this release")
+	d.writeRows(4)
 
 	d.operate(d.next, "upgrade", "finalize", "--yes")
 	labtest.AwaitNotaries(t, d.Cluster)

@@ -224,25 +224,23 @@ func TestRawKeysThroughAnUpgradeARollbackAndTheirConversion(t *testing.T) {
 	s.put("accounts/1000", "2")
 	s.expectRefusal("have changed", s.next, "raw", "convert", "--prefix", "first/")
 
-	t.Log("a node of this release applies raw writes from the log, and is rolled back")
+	t.Log("a node of this release applies raw writes from the log, and all are rolled back")
 	s.leadAll(1)
-	upgraded := s.Stores[2]
-	labtest.Must(t, upgraded.Stop())
+	lagging := s.Stores[2]
+	labtest.Must(t, lagging.Stop())
 	s.writeEveryKind("missed/")
-	s.install(s.next, upgraded)
-	s.leadAll(1)
-	s.writeEveryKind("followed/")
+	s.restartAll(s.next)
 	s.leadAll(3)
-	s.expectRawKeys("at the upgraded node")
+	s.expectRawKeys("at the node that lagged")
 	if objection := s.put("late", "1"); !strings.Contains(objection, "meridian raw convert") {
 		t.Fatalf("the upgraded node answers a raw write with %q", objection)
 	}
-	s.install(s.old, upgraded)
+	s.restartAll(s.old)
 	s.leadAll(3)
 	s.expectRawKeys("after the rollback")
 
 	t.Log("upgrade everything")
-	s.install(s.next, s.Nodes()...)
+	s.restartAll(s.next)
 	s.expectRefusal("upgrade finalize", s.next, "raw", "drop", "--yes")
 	s.operate(s.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, s.await(func() error {

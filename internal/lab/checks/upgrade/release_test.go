@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -45,22 +44,14 @@ func (r *rollout) rollInOrder(binary string) {
 }
 
 func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
-	upgradeAndRestore(t, labtest.Release020Dev)
-}
-
-func TestTheUpgradeFromLevel1AndARestoreOfItsBackup(t *testing.T) {
-	upgradeAndRestore(t, labtest.Release011)
-}
-
-func upgradeAndRestore(t *testing.T, old labtest.Release) {
-	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
+	r := startRolloutFrom(t, labtest.Release020.Binary(t), labtest.Binary(t))
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Must(t, os.WriteFile(backup, r.backUp(r.old), 0o600))
 	for _, binary := range []string{r.next, r.old, r.next} {
 		r.rollInOrder(binary)
 	}
 	r.operate(r.next, "upgrade", "finalize", "--yes")
-	r.expectStatus("use format level 3")
+	r.expectStatus(usesNewestLevel)
 	labtest.AwaitNotaries(t, r.Cluster)
 	for _, n := range []*cluster.Node{r.Stores[0], r.Members[0]} {
 		labtest.Must(t, errors.Join(n.Reboot(), n.Start()))
@@ -70,25 +61,13 @@ func upgradeAndRestore(t *testing.T, old labtest.Release) {
 
 	r.restoreMembers(backup)
 	labtest.Must(t, r.await(r.load.progressed()))
-	r.expectStatus("use format level 3")
+	r.expectStatus(usesNewestLevel)
 	r.load.finish(t)
 }
 
-func TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback(t *testing.T) {
-	upgradeBesideOldGateways(t, labtest.Release020Dev)
-}
-
-func TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback(t *testing.T) {
-	upgradeBesideOldGateways(t, labtest.Release011)
-}
-
-// failedToOpen is all that a benchmark says if TiKV's client-go, which 0.1.1 uses, is opened just
-// as the leader changes.
-var failedToOpen = regexp.MustCompile(`^meridian-lab: no coordinator answered .*context canceled`)
-
 // The old benchmarks stand for old gateways. They check every answer, and fail at a wrong one.
-func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
-	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
+func TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback(t *testing.T) {
+	r := startRolloutFrom(t, labtest.Release020.Binary(t), labtest.Binary(t))
 	ctx, stop := context.WithCancel(t.Context())
 	var gateways sync.WaitGroup
 	defer gateways.Wait()
@@ -99,15 +78,9 @@ func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
 		gateways.Go(func() {
 			args := strings.Fields("bench " + load + " --duration=20s --addr " + r.AddrFlag())
 			args = append(args, "--certs", r.Certs(trust.Gateway))
-			bench := func() ([]byte, error) {
-				return exec.CommandContext(labtest.Context(t), r.old, args...).CombinedOutput()
-			}
 			for ctx.Err() == nil {
-				said, err := bench()
-				if failedToOpen.Match(said) {
-					t.Logf("%s is started again, after: %s", load, said)
-					said, err = bench()
-				}
+				bench := exec.CommandContext(labtest.Context(t), r.old, args...)
+				said, err := bench.CombinedOutput()
 				t.Logf("%s:\n%s", load, said)
 				if err != nil {
 					t.Errorf("%s: %v", load, err)
@@ -119,6 +92,9 @@ func upgradeBesideOldGateways(t *testing.T, old labtest.Release) {
 	for _, binary := range []string{r.next, r.old, r.next} {
 		r.rollInOrder(binary)
 	}
+	r.operate(r.next, "upgrade", "finalize", "--yes")
+	r.expectStatus(usesNewestLevel)
+	labtest.Must(t, r.await(r.load.progressed()))
 	r.load.finish(t)
 }
 

@@ -22,6 +22,8 @@ import (
 // remedy is what a release must say when it lacks the group's format level.
 const remedy = "run the newer version"
 
+var usesNewestLevel = fmt.Sprint("use format level ", version.MaxFormatLevel)
+
 // rollout is a cluster under load, and the two releases that its nodes run.
 type rollout struct {
 	*cluster.Cluster
@@ -89,19 +91,6 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 	r.expectOldMemberRefused(c)
 	r.expectOldBackupsRefused()
 	labtest.Must(t, r.roll(r.next, r.Relays...))
-	r.load.finish(t)
-}
-
-// The protocols of level 2 take over from those of level 1 while the cluster serves.
-func TestFinalizingLevel2UnderLoad(t *testing.T) {
-	r := startRolloutFrom(t, labtest.BinaryAtFirstLevel(t), labtest.Binary(t))
-	labtest.Must(t, r.roll(r.next, r.Nodes()...))
-	r.expectStatus("use format level 1", "run `meridian upgrade finalize`")
-	_, err := r.run(r.next, "upgrade", "finalize", "--yes")
-	labtest.Must(t, err)
-	r.expectStatus("use format level 3")
-	labtest.Must(t, r.await(r.load.progressed()))
-	labtest.Must(t, r.roll(r.next, r.Nodes()...))
 	r.load.finish(t)
 }
 

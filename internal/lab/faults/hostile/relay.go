@@ -162,7 +162,6 @@ func StartRelay(
 		Receive:      r.receive,
 		Changed:      func(*fastlane.Link, error) {},
 	}
-	caller.ReadsLeaderClock = true
 	for _, addr := range target.Members {
 		r.links = append(r.links, caller.Link(ctx, addr))
 	}

@@ -39,7 +39,7 @@ var harms = map[string][]string{
 		"vote-despite-outgrown-peers",
 	},
 	"no answer within": {
-		"no-last-chance", "old-release-unverified", "resigning-unverifies", "stopped-is-demoted",
+		"no-last-chance", "resigning-unverifies", "stopped-is-demoted",
 		"dispute-with-an-old-leader", "removal-shown-early", "time-not-taken",
 		"alive-by-an-old-list", "commit-does-not-count",
 		"elect-by-the-best-log", "elect-with-a-shorter-log", "regroup-only-with-an-idle-disk",

@@ -123,24 +123,6 @@ func TestEitherOfTwoVotersMayRebootAndBothMayOnceTheThirdIsBack(t *testing.T) {
 	})
 }
 
-// Release 0.1.1 does not say that it was verified, once it has resigned for the regrouping.
-func TestAVoterRebootsBesideAVoterOfTheLastRelease(t *testing.T) {
-	playAtLevel(t, 3, 1, func(s scene) {
-		a, b, c := s.three()
-		s.rewrites = func(from, _ *Member, m *leadership.Message) {
-			if from == b && m.Evidence != nil {
-				m.Evidence = new(*m.Evidence)
-				m.Evidence.VerifiedAs = nil
-			}
-		}
-		c.Kill()
-		s.Run(12 * time.Second)
-		s.powerCut(a)
-		s.Run(100 * time.Millisecond)
-		s.mustServe(time.Second)
-	})
-}
-
 // stop is SIGTERM: the member retires, and lingers for at most 2 s. It returns how long that took.
 func (s scene) stop(m *Member) time.Duration {
 	began := s.Now()
