@@ -27,7 +27,7 @@ func trustRelays(l *lab) {
 	}
 }
 
-// reachOnlyRelay starts a new gateway, which must get its pass through the relay, and then kills
+// reachOnlyRelay starts a new gateway, which must get its keys through the relay, and then kills
 // the leader.
 func reachOnlyRelay(l *lab) {
 	leader := l.leaderFirst()[0]

@@ -1420,3 +1420,28 @@ so it would miss a frontend that confirms only now and then. The case that the t
 
 `TestALateProofIsDroppedWithoutBlamingTheRelay` demanded that a gateway accept a proof of 0.4 s beside a voter that lags by 1.4 s, and one of 1.9 s beside equal clocks. That was [the bug](bugs/racing-clock-beside-lying-relay.md).
 It now demands that the first be dropped without blame, and that the limit be 1.5 s exactly. Its three mutants, "a gateway counts an old voter" and `prompt-check-has-slack` quote the new lines, and remove the same safeguards.
+
+## Dropping release 0.1.1
+
+These went with [the code that they tested](dropping-0-1-1.md). No second reader has checked this section.
+
+| tests | why, and what covers the rest |
+|---|---|
+| `TestAPassGoesWithTheMemberThatGaveIt`, `TestARecoveryLeadsNoGatewayBackToAStolenSecret`, `TestARecoveryForgivesOnlyTheRelaysThatToldOfIt`, `TestAProofThatWasHeldBackOverALapseIsRefused`, `TestAPassProvesNothingWithoutVouchers`, `TestNoThiefLeadsAGatewayBackToTheSharedSecret`, `TestARenewedPassTakesOnlyTagsOfItsOwnSecret`, `TestAProofOfTheFormerReleaseIsTaken`, `TestTwoConnectionsFromOnePortGetDifferentPasses` | The client has no pass. `TestAKeyCountsOnlyWhileItsGiverIsInGoodStanding` and `TestOnlyKeysOfTheOwnClustersLatestGenerationCount` ask the same of members' own keys. |
+| `TestASharedSecretLapsesUnlessMostVotersVouch`, `TestVouchersAreRenewedThroughOrdinaryFaults`, `TestOnlyAVoterWithNoFinalizingInItsLogVouches`, `TestMostMembersKnowOfFinalizingBeforeItTakesEffect`, `TestAMemberThatMissedFinalizingLeadsNoGatewayToTheSharedSecret`, `TestTwoServersThatMissedFinalizingLeadNoGatewayToTheSharedSecret`, `TestTheRefusalToEndorseAStaleMemberIsMissedWhenRemoved`, and the scenario `upgrade-secret` of `check` | They bounded the shared secret's life after finalizing. No server and no client of this release uses it at any level. |
+| `TestARevokedMembersSecretProvesNothing`, `TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays`, `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret`, `TestARunningGatewayHearsOfARevocationThroughARelay`, `TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret`, `TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` | Each forged a proof with the shared secret. `TestAMembersSecretGoesWithItsCertificate` forges one with a member's own, at a new gateway and at one that hears of the revocation through a relay. |
+| `TestFinalizingRetiresTheSharedSecret`, `TestABackupLacksTheSecretOfThePasses`, `TestFinalizingLevel2UnderLoad` | `TestFinalizingFromLevel1UnderLoad` checks all three on disks that 0.1.1 has written. It stops every server where they rolled. |
+| `TestAUselessPassReplacesEveryOther` | `TestAnOldGatewayIsMadeToDropItsPass` checks the bytes that 0.1.1 reads. It no longer runs that release's parser. |
+| `TestAMemberThatMayHaveAnOldDiskLeadsNoGatewayToTheSharedSecret` | `TestAMemberWithoutAStateGivesNoKey` keeps the case that still matters. |
+| `TestALookupForALeaderOfTheLastReleaseIsLeftToACall`, `TestALookupThatIsGivenUpDoesNotCloseItsConnectionToTheLeader` | Lookups are not forwarded over HTTP. |
+| `TestTheUpgradeFromLevel1AndARestoreOfItsBackup`, `TestGatewaysOfLevel1WorkThroughAnUpgradeAndARollback`, `TestAVoterRebootsBesideAVoterOfTheLastRelease`, `TestARelayThatCannotCarryTheLeadersClockServesByDetours` | Servers of 0.1.1 are refused, which `TestServersOfLevel1AreRefusedAndToldWhatToDo` checks, with that release's gateways. `TestTheDisksAndBackupsOfEachReleaseOpenWhole` restores its backups. |
+
+These mutants went with their safeguards: "the shared secret can come back", "a held answer outlasts the shared secret", "a pass needs no vouchers", "any two vouchers are enough", "a voucher lasts for good",
+"any member vouches", "a member vouches until it has applied finalizing", "an old disk speaks of the shared secret" and `old-release-unverified`. "A gateway compares no clocks" and "a relay can leave the clock out" quote new lines.
+
+These tests were changed:
+
+- The two rolling upgrades from the last release, and the scenario `upgrade` of `check`, begin with 34cd99f6. The old gateways now also run through finalizing, and are no longer started twice. The new gateways at relays are pinned there, so each of their answers has a proof.
+- `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion` and `TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized` stop every server where they rolled. The first no longer has a new node follow an old leader. A new node still applies the old raw writes that it has missed.
+- `TestFinalizingAmidFailoversKeepsTheOrder` begins with this release at level 1, where it had a build that read no other level and gave out passes.
+- The greedy relay of `starvation_test.go` tells a grant by 16 more bytes, since every frontend now asks for the clocks.

@@ -32,7 +32,7 @@ the balance. So run none until the upgrade is over.
 **Cost.** The keys of a deleted span, though not their values, take space until a GC safe point passes them,
 and scans step over them until then. A transaction that began before a deleted version's commit now conflicts
 with it. During an upgrade from 0.1.0 this request is refused, and
-[it stands in the way of rolling back](../../docs/upgrading.md#what-the-level-does-not-cover).
+[it stands in the way of rolling back](../../docs/upgrading.md).
 
 **Tests.** `TestDeletingAPrimaryKeysSpanLosesNoWriteOutsideIt` in `internal/lab/checks/safety`,
 `TestOnlyTheOldDeleteRangeInALogErasesCommits` in `internal/store/mvcc`, and
