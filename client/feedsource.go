@@ -30,8 +30,7 @@ const (
 // asked once. Routes are looked up meanwhile.
 const relayPatience = time.Minute
 
-var errNoFeedSource = errors.New(
-	"no member or relay that serves the route feed is in reach: those of release 0.1.1 do not")
+var errNoFeedSource = errors.New("no member or relay that serves the route feed is in reach")
 
 // feedSource is a session that offers the feed.
 type feedSource struct {

@@ -185,7 +185,7 @@ func (c *Client) lineTo(addr string) revoked.Line {
 var errNoSession = errors.New("the session with that address is not up")
 
 // overSessions sends a Router's requests over its Client's sessions. It uses own only where the
-// client wants no session, the frontend runs release 0.1.1, or a key is too long for a call.
+// client wants no session, the frontend takes no calls, or a key is too long for a call.
 type overSessions struct {
 	client *Client
 	// guard is nil without TLS.

@@ -52,7 +52,7 @@ func (c *Client) lookupWays() (relays, members []*fastlane.Calls) {
 		case takesLookups(s):
 			members = append(members, s.Calls)
 		case s == nil || s.Calls == nil || s.Features&fastlane.FeatureRelayedLookups == 0:
-			// It is down, or runs release 0.1.1.
+			// It is down, or passes on no lookups.
 		case f == c.gateway.Current():
 			relays = slices.Insert(relays, 0, s.Calls)
 		default:

@@ -2,7 +2,7 @@ package fastlane
 
 // FeatureDetours says that a member takes Detour and Report frames. A detour is how a frontend that
 // cannot reach the leader, or a majority, gets timestamps through a member that can. Every member
-// takes them, so only frontends of 0.1.1 look at the bit.
+// takes them.
 const FeatureDetours Features = 1 << 1
 
 // FeatureLeaderClock says that each PollReply ends with a reading of the leader's clock. A member

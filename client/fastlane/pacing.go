@@ -12,7 +12,7 @@ import (
 type Features uint64
 
 // FeaturePacing says that the frontend takes an Ask with a queueing delay, and answers it with an
-// interval. Every frontend does, so only other clients, such as those of 0.1.1, look at the bit.
+// interval. Every frontend does.
 const FeaturePacing Features = 1 << 0
 
 // MaxInterval is the longest pause between two batches that a frontend may demand of a gateway.

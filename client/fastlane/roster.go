@@ -7,7 +7,7 @@ import (
 )
 
 // FeatureZones is offered by a frontend that reads and writes entries with zones, if the Hello's
-// serial has this bit too. Release 0.1.1 would misread such an entry.
+// serial has this bit too. A caller that does not ask would misread such an entry.
 const FeatureZones Features = 1 << 8
 
 // Flags describe a frontend.

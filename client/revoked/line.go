@@ -2,7 +2,7 @@ package revoked
 
 // A gateway has a fast lane session with each member anyway, so its polls go over that. A poll
 // needs a connection of its own only at an address where the gateway wants no session, or whose
-// member runs release 0.1.1.
+// member takes no calls.
 
 import (
 	"errors"

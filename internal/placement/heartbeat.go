@@ -49,7 +49,7 @@ func (l *Leader) Heartbeat(
 	return reply, state, err
 }
 
-// addGuidance leaves out the leaders for TiKV and release 0.1.1, which send no digest.
+// addGuidance leaves out the leaders for TiKV, which sends no digest.
 func (l *Leader) addGuidance(reply *pdext.HeartbeatReply, h pdext.Heartbeat) {
 	l.ranges.besideLookups(func(ranges *rangemap.Map) {
 		if n := ranges.Node(h.From()); n != nil {
