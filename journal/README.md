@@ -76,6 +76,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [members-time-floor](members-time-floor.md) | How timestamps stay in order when a member is put back with its memory. |
 | [doubt](doubt.md) | The one rule by which a voter that may have been put back counts in no majority. |
 | [upgrades](upgrades.md) | How releases run side by side, and why data from before 0.1.0 is refused. |
+| [dropping-0-1-1](dropping-0-1-1.md) | What went with the rolling upgrade from 0.1.1, and what stays for its disks. |
 | [recovery](recovery.md) | How `recover` and `restore` work without a guessed number. Partly replaced. |
 | [storage-node-old-disks](storage-node-old-disks.md) | Why a storage node with an old disk becomes a new node. Partly replaced. |
 | [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
