@@ -16,7 +16,12 @@ import (
 // uselessPass outranks any other pass of its generation, and nobody has its key.
 func uselessPass(state leadership.State) []byte {
 	// These are in bytes. The rest of a pass is its ID and its keys.
-	const clusterAt, generationAt, rankAt, size = 0, 8, 40, 66
+	const (
+		clusterAt    = 0
+		generationAt = 8
+		rankAt       = 40
+		size         = 66
+	)
 	pass := make([]byte, size)
 	rand.Read(pass)
 	binary.LittleEndian.PutUint64(pass[clusterAt:], state.Cluster)

@@ -1,6 +1,6 @@
 package upgrade
 
-// The tests in this file begin with release 0.1.1, whose servers cannot run beside the present ones.
+// The tests in this file begin with release 0.1.1, whose servers cannot run beside ours.
 
 import (
 	"bytes"
