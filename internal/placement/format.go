@@ -43,6 +43,9 @@ func (l *Leader) checkReadsActiveLevel(id rangemap.NodeID, maxLevel int) error {
 			"level %d: run the newer version of meridian-store there",
 			ErrRefused, active, id, maxLevel)
 	}
+	if maxLevel < version.OldestPeerLevel {
+		return fmt.Errorf("%w: node %d %w", ErrRefused, id, leadership.ErrTooOld)
+	}
 	return nil
 }
 

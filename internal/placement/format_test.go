@@ -35,13 +35,13 @@ func registrationOf(s *metapb.Store, claim pdext.Claim) *pdpb.PutStoreRequest {
 	return r.Encode(header())
 }
 
-// startOlderProcess registers node 7 as release 0.1.1 does, which names no format level.
-func (m *member) startOlderProcess(run uint64) *pdpb.Error {
+// startOlderProcess registers node 7 as reading an older level. Release 0.1.1 names none.
+func (m *member) startOlderProcess(run uint64, maxLevel int) *pdpb.Error {
 	m.leader()
 	m.skipped.Add(int64(3 * time.Second)) // Any earlier process has fallen silent.
 	m.listeners.Store(store(7).Address, pdext.ProbeReply{Run: run})
-	request := pdext.Registration{Store: store(7), Claim: asking(run)}.Encode(header())
-	return m.refusal(m.pd.PutStore(m.ctx, request))
+	r := pdext.Registration{Store: store(7), Claim: asking(run), MaxFormatLevel: maxLevel}
+	return m.refusal(m.pd.PutStore(m.ctx, r.Encode(header())))
 }
 
 // heartbeatReading sends a heartbeat of node 7, and returns the active level from the answer.
@@ -73,7 +73,7 @@ func TestFinalizingWaitsForEveryNode(t *testing.T) {
 	if _, refusal := a.startProcess(store(7)); refusal != nil {
 		t.Fatal(refusal)
 	}
-	if refusal := a.startOlderProcess(11); refusal != nil {
+	if refusal := a.startOlderProcess(11, version.MaxFormatLevel-1); refusal != nil {
 		t.Fatal(refusal)
 	}
 	expectRefusal(a, "storage node 7 cannot read")
@@ -103,7 +103,7 @@ func TestAnOlderNodeIsTurnedAway(t *testing.T) {
 	}
 	a := newGroup(t).members[0]
 	const remedy = "run the newer version"
-	if refusal := a.startOlderProcess(11); !strings.Contains(refusal.GetMessage(), remedy) {
+	if refusal := a.startOlderProcess(11, 0); !strings.Contains(refusal.GetMessage(), remedy) {
 		t.Fatalf("an older process got in, or is not told why: %v", refusal)
 	}
 	grant, refusal := a.startProcess(store(7))
@@ -113,6 +113,18 @@ func TestAnOlderNodeIsTurnedAway(t *testing.T) {
 	_, refusal = a.heartbeatReading(grant.Incarnation, 1)
 	if !strings.Contains(refusal.GetMessage(), remedy) {
 		t.Fatalf("an older process got in by a heartbeat: %v", refusal)
+	}
+}
+
+func TestANodeOfLevel1IsTurnedAwayEvenBeforeFinalizing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	refusal := g.members[0].startOlderProcess(11, 0)
+	if !strings.Contains(refusal.GetMessage(), "upgrade through 0.2.0") {
+		t.Fatalf("a node of release 0.1.1 got in, or is not told why: %v", refusal)
 	}
 }
 

@@ -109,7 +109,7 @@ func TestServersOfLevel1AreRefusedAndToldWhatToDo(t *testing.T) {
 
 	t.Log("a server that is left out of the upgrade does no harm")
 	r.restartAll(r.next)
-	for _, n := range []*cluster.Node{first, r.Relays[0]} {
+	for _, n := range []*cluster.Node{first, r.Relays[0], r.Stores[0]} {
 		r.expectRefused(r.old, n)
 		r.expectOldGatewaysServed()
 		n.Install(r.next)
