@@ -23,17 +23,22 @@ func WithoutSecret(state leadership.State) leadership.State {
 	return state
 }
 
-// deleteOldSecret looks for the secret whenever this member comes to lead.
-func (m *Member) deleteOldSecret(ctx context.Context) {
+func (t *Term) deleteOldSecret(ctx context.Context) error {
+	state := t.member.State()
+	if len(WithoutSecret(state).Records) == len(state.Records) {
+		return nil
+	}
+	return t.Commit(ctx, maps.Clone(oldSecret))
+}
+
+// watchForOldSecret looks for the secret whenever this member comes to lead.
+func (m *Member) watchForOldSecret(ctx context.Context) {
 	for {
 		term, err := m.AwaitTerm(ctx)
 		if err != nil {
 			return
 		}
-		if state := m.State(); len(WithoutSecret(state).Records) < len(state.Records) {
-			// This fails only if the term ends, and the next leader then looks again.
-			_ = term.Commit(ctx, maps.Clone(oldSecret))
-		}
+		_ = term.deleteOldSecret(ctx) // If the term ends first, the next leader looks again.
 		select {
 		case <-term.Done():
 		case <-ctx.Done():

@@ -182,7 +182,7 @@ func Start(config Config) (_ *Member, err error) {
 	if config.Identity != nil {
 		m.secrets.Store(&[]*trust.Secret{config.Identity.Secret()})
 		go m.followCertificate(ctx)
-		go m.deleteOldSecret(ctx)
+		go m.watchForOldSecret(ctx)
 	}
 	return m, nil
 }
