@@ -79,8 +79,11 @@ func (r *rollout) expectRefused(binary string, n *cluster.Node) {
 		}
 		return nil
 	})
-	if n.Role != cluster.Relay && n.AwaitCrash(labtest.Context(r.t)) == nil {
+	if n.Role == cluster.Member && n.AwaitCrash(labtest.Context(r.t)) == nil {
 		r.t.Fatalf("%s goes on", n.Name)
+	}
+	if r.Get(r.t.Context(), n, "/readyz", nil) == nil { // A relay or a node goes on trying.
+		r.t.Fatalf("%s is ready", n.Name)
 	}
 }
 
