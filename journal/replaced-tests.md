@@ -1446,3 +1446,8 @@ These tests were changed:
 - `TestFinalizingAmidFailoversKeepsTheOrder` begins with this release at level 1, where it had a build that read no other level and gave out passes.
 - `TestFinalizingWaitsForEveryNode` rolls its node back to level 2, since one of level 1 is now refused.
 - The greedy relay of `starvation_test.go` tells a grant by 16 more bytes, since every frontend now asks for the clocks.
+
+## The library for storage nodes
+
+`TestServingListsAreSentOnlyWhenTheyChange` and `TestASessionThatEndsReadsNothingOfItsLastEvent` moved with their code, from `internal/store` to `nodekit/uplink`. The first keeps its cases. The second now runs the last event on another goroutine.
+The three tests in `internal/store/newstream_test.go` reach the reporter through its methods, and move the node's tick where they used to move a deadline. Their two mutants moved there from `internal/placement`, and remove the same safeguards.

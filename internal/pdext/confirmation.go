@@ -4,16 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/nodekit/model"
-	"github.com/ledgerline/meridian/nodekit/protocol"
-	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
-
-const confirmationField protowire.Number = 7105
 
 // MaxConfirmed bounds the ranges in one Confirmation. No message has more questions.
 const MaxConfirmed = 512
@@ -57,17 +50,4 @@ func DecodeConfirmation(data []byte) (c Confirmation, err error) {
 		}
 	})
 	return c, err
-}
-
-// PackConfirmation puts a peer's signed Confirmation in a pack that has no reports.
-func PackConfirmation(h *pdpb.RequestHeader, signed []byte) *pdpb.RegionHeartbeatRequest {
-	message := protocol.Pack(h, nil)
-	tagged := protowire.AppendTag(message.XXX_unrecognized, confirmationField, protowire.BytesType)
-	message.XXX_unrecognized = protowire.AppendBytes(tagged, signed)
-	return message
-}
-
-// SignedConfirmationOf returns what PackConfirmation has put in a message.
-func SignedConfirmationOf(message *pdpb.RegionHeartbeatRequest) (signed []byte, found bool) {
-	return tuple.Find(message.XXX_unrecognized, confirmationField)
 }

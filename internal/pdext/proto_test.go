@@ -115,7 +115,7 @@ func extendedMessages() []any {
 		protocol.AskForReceipt(protocol.PackAnswers(nil, 1, nil), 1),
 		&receipt,
 		&wanted,
-		PackConfirmation(nil, nil),
+		protocol.PackConfirmation(nil, nil),
 		protocol.PackDigest(nil, 1, new(rangemap.Digest)),
 		protocol.PackItems(nil, 1, new(rangemap.Itemized)),
 		&unconfirmed,

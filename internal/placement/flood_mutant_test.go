@@ -47,11 +47,6 @@ func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 			Old:  "p.hasMore || p.warming", New: "p.warming",
 			Says: "every range is made to report",
 		},
-		"TestACheckedDigestLeavesOutARangeWithoutAQuorum": {
-			File: "internal/store/takeover.go",
-			Old:  " || !n.passesRecheck(r)", New: "",
-			Says: "without the quorum check",
-		},
 		"TestANodeThatWasGivenUpConfirmsNothing": {
 			File: "internal/placement/takeover.go",
 			Old:  "CheckNotBanned(); err != nil", New: "CheckNotBanned(); false",
@@ -68,14 +63,9 @@ func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 			Says: "outlived a later tombstone",
 		},
 		"TestUrgentReportsOvertakeABacklog": {
-			File: "internal/store/reportqueue/queue.go",
+			File: "nodekit/reportqueue/queue.go",
 			Old:  "q.getsReceipts = true", New: "",
 			Says: "it was ready: true",
-		},
-		"TestNeitherANewStreamNorASlowLeaderMakesAllRangesReport": {
-			File: "internal/store/takeover.go",
-			Old:  "n.reports.ranges.AwaitsReceipt(c.serial)", New: "false",
-			Says: "yet to come to the digest",
 		},
 		"TestAReturnedZoneIsNotReplacedBeforeItsRangesHaveReported": {
 			File: "internal/placement/planner/repair.go",

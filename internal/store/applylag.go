@@ -46,7 +46,7 @@ func (n *node) watchApplying(r *replica, f *follower, match uint64) {
 	isLate := f.applying.lags(n.now, f.applied(match), r.Applied, f.appliesLate) && f.unapplied > 0
 	if isLate != f.appliesLate {
 		f.appliesLate = isLate
-		n.reports.add(r)
+		n.reports.Add(r)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/meridian/internal/store/collector"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -64,10 +63,7 @@ func (p *process) readUnmetered(
 func (p *process) reportLocks(
 	ctx context.Context, report protocol.LockReport,
 ) (*pdpb.GetGCSafePointResponse, error) {
-	leader := p.coordinator.Leader()
-	request := &pdpb.GetGCSafePointRequest{Header: leader.Header()}
-	protocol.SetLockReport(request, report)
-	answer, err := coord.Call(ctx, leader.PD.GetGCSafePoint, request)
+	answer, err := p.coordinator.ReportLocks(ctx, report)
 	if err == nil {
 		p.safePoint.Store(max(p.safePoint.Load(), answer.SafePoint))
 	}

@@ -24,22 +24,12 @@ const maxConfirmationBytes = 384 << 10
 type confirmations struct {
 	// awaited has the peers that were asked, and have not answered since.
 	awaited map[uint64]bool
-	// unsent has their answers, until those are sent to the coordinator.
-	unsent map[uint64][]byte
 	// askedAt is when a peer last asked this node. Each gets one signature in a tick at most.
 	askedAt map[uint64]tick
 }
 
 func newConfirmations() confirmations {
-	return confirmations{map[uint64]bool{}, map[uint64][]byte{}, map[uint64]tick{}}
-}
-
-func (c *confirmations) take() (signed [][]byte) {
-	for _, answer := range c.unsent {
-		signed = append(signed, answer)
-	}
-	clear(c.unsent)
-	return signed
+	return confirmations{map[uint64]bool{}, map[uint64]tick{}}
 }
 
 // askPeersToConfirm passes on the questions that are about this node's own reports.
@@ -57,7 +47,7 @@ func (n *node) askPeersToConfirm(questions []protocol.CorroborationRequest) {
 		}
 	}
 	for peer, body := range bodies {
-		n.reports.confirmations.awaited[peer] = true
+		n.confirmations.awaited[peer] = true
 		n.send(peer, wire.Message{Kind: wire.KindConfirmRequest, Body: body})
 	}
 }
@@ -66,10 +56,10 @@ func (n *node) askPeersToConfirm(questions []protocol.CorroborationRequest) {
 // as their leader. A node that reaches the coordinator is asked by it, and need not answer here.
 func (n *node) answerConfirmRequest(from uint64, body []byte) {
 	if n.connectivity.isConnected(n.now) || n.peers.shared[from] == 0 ||
-		n.reports.confirmations.askedAt[from] == n.now || len(body) > maxConfirmationBytes {
+		n.confirmations.askedAt[from] == n.now || len(body) > maxConfirmationBytes {
 		return
 	}
-	n.reports.confirmations.askedAt[from] = n.now
+	n.confirmations.askedAt[from] = n.now
 	confirmed := pdext.Confirmation{
 		Cluster: n.Cluster, Generation: n.fence.Generation, Node: rangemap.NodeID(n.id),
 	}
@@ -89,10 +79,10 @@ func (n *node) answerConfirmRequest(from uint64, body []byte) {
 	n.send(from, wire.Message{Kind: wire.KindConfirmation, Body: signed})
 }
 
-func (q *reportQueue) noteConfirmation(from uint64, signed []byte) {
-	if q.confirmations.awaited[from] && len(signed) <= maxConfirmationBytes {
-		delete(q.confirmations.awaited, from)
-		q.confirmations.unsent[from] = bytes.Clone(signed)
-		q.wakeSender()
+// noteAnswer passes a peer's answer on to the coordinator, if it was asked for.
+func (c *confirmations) noteAnswer(from uint64, signed []byte, to *reports) {
+	if c.awaited[from] && len(signed) <= maxConfirmationBytes {
+		delete(c.awaited, from)
+		to.PassOn(from, bytes.Clone(signed))
 	}
 }

@@ -11,25 +11,6 @@ import (
 // change a route on its sender's word alone. It asks the nodes of the other replicas, which answer
 // here from what their own Raft logs have applied.
 
-// maxAnswers bounds the answers that wait to be sent. The coordinator asks again for those that are
-// dropped.
-const maxAnswers = 64 * protocol.PackSize
-
-func (n *node) answerCorroborationRequests(requests []protocol.CorroborationRequest) {
-	for _, q := range requests {
-		if len(n.reports.answers) < maxAnswers {
-			answer := protocol.Answer{Number: q.Number, Verdict: n.verdictOn(&q.Range)}
-			if answer.Verdict == protocol.Unaffected && hasLeftAlone(&q.Range, n.disk) {
-				left := protocol.Answer{Number: q.Number, Verdict: protocol.Left}
-				n.reports.answers = append(n.reports.answers, left)
-			}
-			n.reports.answers = append(n.reports.answers, answer)
-		}
-	}
-	n.reports.wakeSender()
-	n.askPeersToConfirm(requests)
-}
-
 // holds says whether a replica here has exactly that descriptor, term and leader.
 func (set *replicaSet) holds(claimed *rangemap.Range) bool {
 	r := set.replicas[uint64(claimed.ID)]
@@ -42,10 +23,10 @@ func (set *replicaSet) holds(claimed *rangemap.Range) bool {
 	return claimed.SameRoute(&own)
 }
 
-// verdictOn compares a range that another node has reported with the replicas here.
-func (n *node) verdictOn(claimed *rangemap.Range) protocol.Verdict {
+// verdictsOn compares a range that another node has reported with the replicas here.
+func (n *node) verdictsOn(claimed *rangemap.Range) []protocol.Verdict {
 	if n.holds(claimed) {
-		return protocol.Holds
+		return []protocol.Verdict{protocol.Holds}
 	}
 	affected := n.overlapping(claimed.Start, claimed.End)
 	if r := n.replicas[uint64(claimed.ID)]; r != nil {
@@ -53,15 +34,18 @@ func (n *node) verdictOn(claimed *rangemap.Range) protocol.Verdict {
 	}
 	verdict := protocol.Unaffected
 	for _, r := range affected {
-		if uint64(claimed.ID) != r.id() && claimed.Epoch.Version < versionOf(r.Region) {
-			continue // This replica's own report will replace the claim.
+		if !protocol.Displaces(claimed, rangemap.RangeID(r.id()), versionOf(r.Region)) {
+			continue
 		}
 		verdict = protocol.Contradicts
 		if r.leads() {
-			n.reports.add(r) // A report shows the coordinator that this range still lives.
+			n.reports.Add(r) // A report shows the coordinator that this range still lives.
 		}
 	}
-	return verdict
+	if verdict == protocol.Unaffected && hasLeftAlone(claimed, n.disk) {
+		return []protocol.Verdict{protocol.Left, verdict}
+	}
+	return []protocol.Verdict{verdict}
 }
 
 // hasLeftAlone says that a range claims to have a single replica, and that a tombstone here names

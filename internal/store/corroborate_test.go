@@ -26,9 +26,8 @@ func TestOnlyANodeThatWasRemovedFromARangeSaysThatItLeft(t *testing.T) {
 	} {
 		var got []protocol.Answer
 		h.inspect(func(n *node) {
-			n.answerCorroborationRequests([]protocol.CorroborationRequest{question})
-			got = n.reports.answers
-			n.reports.answers = nil
+			n.reports.Answer([]protocol.CorroborationRequest{question}, n.verdictsOn)
+			got = n.reports.TakeBatch(true).Answers
 		})
 		if !slices.Equal(got, want) {
 			t.Errorf("node %d answers %v, want %v", h.id(), got, want)

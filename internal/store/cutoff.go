@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/reporter"
 )
 
 // Only a range's leader reports it and takes commands for it. So a node that reaches no member of
@@ -71,13 +72,13 @@ func (n *node) answerCutOff(from uint64) {
 // that is cut off. The coordinator hears neither, and repairs the range only on such fresh evidence
 // that it has a majority.
 func (n *node) reportForCutOffPeers() {
-	if len(n.connectivity.cutOffPeers) == 0 || n.now%retryReportTicks != 0 {
+	if len(n.connectivity.cutOffPeers) == 0 || n.now%tick(reporter.RetryTicks) != 0 {
 		return
 	}
 	isCutOff := func(p *metapb.Peer) bool { return n.connectivity.cutOffPeers[p.StoreId] }
 	for _, r := range n.replicas {
 		if r.leads() && !r.All(n.alive) && slices.ContainsFunc(r.Region.Peers, isCutOff) {
-			n.reports.add(r)
+			n.reports.Add(r)
 		}
 	}
 	clear(n.connectivity.cutOffPeers)

@@ -12,9 +12,10 @@
 //   - deferral.go shares the time for applying committed entries among ranges.
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
 //     nodes for all ranges at once. resting.go keeps periodic work off idle replicas.
-//   - heartbeat.go and report.go talk to the coordinator. Its commands go through command.go and
-//     step.go, to copy.go, install.go, merge.go, shrink.go and removal.go. pendingsplit.go says
-//     when a replica that is behind may be deleted.
+//   - The module nodekit talks to the coordinator. session.go, heartbeat.go and report.go give it
+//     what it needs of this node. Commands go through command.go and step.go, to copy.go,
+//     install.go, merge.go, shrink.go and removal.go. pendingsplit.go says when a replica that is
+//     behind may be deleted.
 //   - join.go and incarnate.go start a node.
 //   - survey.go and rebuild.go are the node's part in `meridian range recover`.
 //

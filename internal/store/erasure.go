@@ -40,7 +40,7 @@ func (n *node) reclaimErased(r *replica) {
 		if n.hasReplica(r) {
 			// Until the range reports again, the planner takes it for as large as it was.
 			r.measured = measurement{}
-			n.reports.add(r)
+			n.reports.Add(r)
 		}
 	}
 	r.reclaimLog(n.disk)

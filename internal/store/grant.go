@@ -8,25 +8,14 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"golang.org/x/time/rate"
 
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/copygrant"
 )
 
-// The coordinator keeps copies within its budgets (P6) by reserving a rate for each. It cannot keep
-// a reservation for ever, and cannot always reach this node to stop the copy. So a command that
-// gives a learner's copy a rate is a lease, called a grant, and the sender pauses a copy whose
-// grant has not been renewed. planner/grant.go has the other side. PD gives no rates, and a copy
-// that it has asked for needs no grant.
-//
-// The copy is not ended at once, because the coordinator may only be away, and a long copy would
-// then never fit between two outages. It ends when the coordinator has been there, and silent about
-// it, for as long as a grant lasts.
-
-// heartbeatsPerGrant measures that time in accepted heartbeats.
-const heartbeatsPerGrant = uint64(rangemap.GrantLasts / heartbeatInterval)
+// A copy to a learner needs a grant from the coordinator. Package copygrant has the rules.
 
 // setCopyRate begins or renews the grant of a learner's copy, which may have yet to begin. The rate
 // 0 is a grant without a limit, unless the copy has never had a rate and so needs no grant.
@@ -35,13 +24,10 @@ func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
 		return
 	}
 	f := n.follower(r, learner)
-	if bytesPerS == 0 && r.CopyBytesPerS == 0 && f.copyBytesPerS == 0 {
+	if bytesPerS == 0 && r.CopyBytesPerS == 0 && f.grant.BytesPerS == 0 {
 		return
 	}
-	f.grantedUnder = n.fence
-	f.grantLapsesAt = n.Machine.Now() + rangemap.GrantLasts
-	f.grantedAtHeartbeat = n.copies.heartbeats
-	f.copyBytesPerS = bytesPerS
+	f.grant = copygrant.New(bytesPerS, n.fence, n.Machine.Now(), n.copies.heartbeats)
 	if f.copying != nil {
 		f.copying.limiter.SetLimit(rate.Limit(cmp.Or(bytesPerS, n.CopyBytesPerS)))
 		f.copying.isPaused.Store(false)
@@ -50,7 +36,7 @@ func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
 
 // suspendCopy pauses or ends a copy that lacks a grant.
 func (b *copyBudget) suspendCopy(f *follower) {
-	if b.heartbeats-f.grantedAtHeartbeat >= heartbeatsPerGrant {
+	if f.grant.IsAbandoned(b.heartbeats) {
 		f.cancelCopy()
 	} else if f.copying != nil {
 		f.copying.isPaused.Store(true)
@@ -91,14 +77,7 @@ func awaitGrant(ctx context.Context, s *link.Stream, job *outgoingCopy) error {
 // lacksGrant says whether a copy must wait. The rate was reserved at one sending node, so a
 // new leader, or a range that has just been split off, waits for a grant of its own.
 func (n *node) lacksGrant(r *replica, to *metapb.Peer, f *follower) bool {
-	return !rangedesc.Votes(to) && r.CopyBytesPerS > 0 && n.Machine.Now() >= f.grantLapsesAt
-}
-
-// isStaleGrant says whether a copy's rate came from a coordinator that has been replaced. Such a
-// copy must not begin: this node has told the successor which copies it has, and the successor may
-// have given the rest of the budget away.
-func (n *node) isStaleGrant(grantedUnder leadership.Fence) bool {
-	return grantedUnder != (leadership.Fence{}) && grantedUnder.Before(n.fence)
+	return !rangedesc.Votes(to) && r.CopyBytesPerS > 0 && f.grant.HasLapsed(n.Machine.Now())
 }
 
 // inheritedCopies lists the copies that run here on an earlier coordinator's orders, so that the
@@ -106,7 +85,7 @@ func (n *node) isStaleGrant(grantedUnder leadership.Fence) bool {
 // have been given to another.
 func (n *node) inheritedCopies() (copies []rangemap.Copy) {
 	for id, m := range n.copies.receiving {
-		if n.isStaleGrant(m.GrantedUnder) {
+		if copygrant.IsStale(m.GrantedUnder, n.fence) {
 			copies = append(copies, rangemap.Copy{
 				Range: rangemap.RangeID(id),
 				From:  rangemap.NodeID(m.sender),
@@ -120,13 +99,14 @@ func (n *node) inheritedCopies() (copies []rangemap.Copy) {
 	}
 	for r := range n.groups.awake {
 		for id, f := range r.group.followers {
-			if f.copying != nil && !f.copying.isPaused.Load() && n.isStaleGrant(f.grantedUnder) {
+			if f.copying != nil && !f.copying.isPaused.Load() &&
+				copygrant.IsStale(f.grant.Under, n.fence) {
 				copies = append(copies, rangemap.Copy{
 					Range:     rangemap.RangeID(r.id()),
 					From:      rangemap.NodeID(n.id),
 					To:        rangemap.NodeID(r.Peer(id).GetStoreId()),
 					Bytes:     int64(f.copying.bytes),
-					BytesPerS: int64(f.copyBytesPerS),
+					BytesPerS: int64(f.grant.BytesPerS),
 				})
 			}
 		}

@@ -149,7 +149,7 @@ func TestCopyPausesWhileTheCoordinatorIsAway(t *testing.T) {
 		from.inspect(func(n *node) {
 			if r := n.replicaAt(key); r.leads() && r.group != nil {
 				f := n.follower(r, r.PeerOn(to.id()).Id)
-				f.grantLapsesAt = 0
+				f.grant.LapsesAt = 0
 				job = f.copying
 			}
 		})
@@ -189,7 +189,7 @@ func TestAPausedCopyEndsOnceItNeedsNoGrant(t *testing.T) {
 					}
 					learner := r.PeerOn(to.id()).Id
 					f := n.follower(r, learner)
-					f.grantLapsesAt = 0
+					f.grant.LapsesAt = 0
 					job = f.copying
 					isPaused = job != nil && job.isPaused.Load()
 					if !isPaused {
@@ -233,7 +233,7 @@ func TestACopyIsNotLeftPausedByARangeThatQuiesces(t *testing.T) {
 		}
 		learner := r.PeerOn(to.id()).Id
 		n.stepLocally(r, learner, raftpb.MsgAppResp, &raftpb.Message{Index: new(r.Last)})
-		n.follower(r, learner).grantLapsesAt = 0
+		n.follower(r, learner).grant.LapsesAt = 0
 		r.group.busyUntil = 0
 		n.tickLeader(r)
 	})

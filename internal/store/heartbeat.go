@@ -2,37 +2,36 @@ package store
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"maps"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/version"
-	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/uplink"
 )
 
-// sentHeartbeat is a heartbeat, and what its answer is judged by.
+// slowSync is the time for a synced write at which a node calls itself slow: a score of 100, in
+// PD's terms.
+const slowSync = 100 * time.Millisecond
+
+// sentHeartbeat is a heartbeat, and what its answer is judged by. It is an uplink.Heartbeat.
 type sentHeartbeat struct {
 	pdext.Heartbeat
+	session *session
+	// reply is set once there is an answer.
+	reply pdext.HeartbeatReply
 	// known is the fence that the loop had stored when it gave its figures.
 	known leadership.Fence
 	// mustList and mustRedraw say why the loop wants the list of nodes again.
 	mustList, mustRedraw bool
-	// lists is what the leader will hold if it accepts the heartbeat.
-	lists sentLists
 	// toldBefore is process.toldCoordinator as of the heartbeat before.
 	toldBefore uint64
 	// after, at and atMillis are when it left, by the notaries' rounds, by the node's clock and by
@@ -42,47 +41,11 @@ type sentHeartbeat struct {
 	atMillis int64
 }
 
-// heartbeat sends one store heartbeat, and acts on the answer.
-func (s *session) heartbeat(ctx context.Context) error {
-	if err := s.correctRecord(ctx); err != nil {
-		return err
-	}
-	sent, err := s.compose(ctx)
-	if err != nil {
-		return err
-	}
-	answer, err := s.deliver(ctx, sent)
-	fence, fenced := protocol.FenceOf(answer.GetHeader())
-	if fenced && fence.Generation < sent.known.Generation {
-		return fmt.Errorf(
-			"%s leads a group that has been replaced by generation %d: stop its members",
-			s.Addr, sent.known.Generation)
-	}
-	reply := pdext.DecodeHeartbeatReply(answer)
-	if answer != nil {
-		if err := s.process.checkHolding(reply.Holding, sent.toldBefore); err != nil {
-			return err
-		}
-	}
-	if err != nil {
-		return s.takeRefusal(ctx, err)
-	}
-	if err := s.takeReply(ctx, sent, reply, fence.Generation); err != nil {
-		return err
-	}
-	if sent.mustList {
-		s.relistNodes(ctx)
-	} else if sent.mustRedraw {
-		s.redrawCandidates(ctx)
-	}
-	return s.noteFence(ctx, answer.Header)
-}
-
-// compose takes its figures from the loop, so a node whose disk hangs falls silent, and is repaired
+// Compose takes its figures from the loop, so a node whose disk hangs falls silent, and is repaired
 // like a dead one.
-func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
+func (s *session) Compose(ctx context.Context) (uplink.Heartbeat, error) {
 	p := s.process
-	h := new(sentHeartbeat)
+	h := &sentHeartbeat{session: s}
 	err := p.call(ctx, func(n *node) {
 		h.known = n.fence
 		n.meter.TakeLatency()
@@ -97,7 +60,6 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.omitKnownLists(h)
 	// A stamp is repeated until it is accepted. Otherwise a node that was put back with its memory
 	// would come to believe that it had sent the very stamp that exposes it (level1_stampcheck.go).
 	if s.unansweredStamp == nil {
@@ -113,64 +75,40 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 	return h, nil
 }
 
-// omitKnownLists leaves only the digest of lists that this leader has lately accepted.
-func (s *session) omitKnownLists(h *sentHeartbeat) {
-	now := s.process.Machine.Now()
-	h.lists = s.lists
-	if h.lists.fence != h.known || now-h.lists.at > resendListsInterval {
-		h.lists = sentLists{fence: h.known, at: now}
-	}
-	h.ServingDigest = h.Serving.Digest()
-	if h.ServingDigest == h.lists.digest {
-		h.Serving = nil
-	}
-	h.lists.digest = h.ServingDigest
-	s.lists = sentLists{} // Until the answer comes, the leader may hold either.
+func (h *sentHeartbeat) Contents() (*protocol.Figures, leadership.Fence) {
+	return &h.Figures, h.known
 }
 
-func (s *session) deliver(
-	ctx context.Context, h *sentHeartbeat,
-) (*pdpb.StoreHeartbeatResponse, error) {
-	late := time.AfterFunc(lateHeartbeat, func() { signal(s.reviewNow) })
-	defer late.Stop()
-	if s.process.coordinator.Issued.ReachedMillis(0) == 0 {
+func (h *sentHeartbeat) Request(
+	ctx context.Context, header *pdpb.RequestHeader,
+) *pdpb.StoreHeartbeatRequest {
+	p := h.session.process
+	issued := p.coordinator.Issued
+	if issued.ReachedMillis(0) == 0 {
 		// The lease that this heartbeat gives would cover no timestamp at all.
-		_ = s.process.coordinator.Issued.Refresh(ctx)
+		_ = issued.Refresh(ctx)
 	}
-	h.at = s.process.Machine.Now()
-	h.atMillis = s.process.coordinator.Issued.ReachedMillis(pdext.OracleInterval)
-	return coord.Call(ctx, s.PD.StoreHeartbeat, h.Encode(s.FencedHeader(h.known)))
+	h.at = p.Machine.Now()
+	h.atMillis = issued.ReachedMillis(pdext.OracleInterval)
+	return h.Encode(header)
 }
 
-// takeRefusal returns an error if the session must end.
-func (s *session) takeRefusal(ctx context.Context, refusal error) error {
-	p := s.process
-	switch {
-	case errors.Is(refusal, coord.ErrRefused):
-		// A coordinator that was restored from a backup may not know this node.
-		claim := pdext.Claim{Incarnation: p.history.Current}
-		_, err := calls.Register(ctx, s.Leader, p.describe(p.identity), claim)
+func (h *sentHeartbeat) Answered(answer *pdpb.StoreHeartbeatResponse) error {
+	h.reply = pdext.DecodeHeartbeatReply(answer)
+	return h.session.process.checkHolding(h.reply.Holding, h.toldBefore)
+}
+
+func (h *sentHeartbeat) Accepted(ctx context.Context, answer *pdpb.StoreHeartbeatResponse) error {
+	s := h.session
+	fence, _ := protocol.FenceOf(answer.Header)
+	if err := s.takeReply(ctx, h, h.reply, fence.Generation); err != nil {
 		return err
-	case errors.Is(refusal, coord.ErrNotBootstrapped):
-		// Or even that there are ranges. Any one will do, since all will report.
-		var first *metapb.Region
-		if err := p.call(ctx, func(n *node) { first = n.anyRegion() }); err != nil || first == nil {
-			return err
-		}
-		return s.Bootstrap(ctx, p.describe(p.identity), first)
-	case errors.Is(refusal, coord.ErrRemoved):
-		return refusal
 	}
-	// A leader that is merely busy keeps its session: a new one would send it every report again.
-	leader, lost := s.FindLeader(ctx)
-	if lost != nil || leader.Addr != s.Addr || leader.Via != s.Via {
-		return refusal
+	if h.mustList {
+		s.relistNodes(ctx)
+	} else if h.mustRedraw {
+		s.redrawCandidates(ctx)
 	}
-	if !s.isRefused {
-		slog.Warn("the coordinator did not accept a heartbeat: if that lasts, this node's "+
-			"serving lease runs out", "node", p.id, "why", refusal)
-	}
-	s.isRefused = true
 	return nil
 }
 
@@ -179,7 +117,6 @@ func (s *session) takeReply(
 	ctx context.Context, sent *sentHeartbeat, reply pdext.HeartbeatReply, generation uint64,
 ) error {
 	p := s.process
-	s.isRefused = false
 	s.unansweredStamp = nil
 	if err := p.learnFormatLevel(ctx, reply.FormatLevel); err != nil {
 		return err
@@ -193,7 +130,6 @@ func (s *session) takeReply(
 	p.bans.NoteCommonWitnesses(generation, reply.CommonWitnesses)
 	p.bans.EnterGeneration(generation) // That judges by the last generation's lease.
 	p.bans.RenewLease(sent.at, sent.atMillis)
-	s.lists = sent.lists
 	p.notaries.AfterHeartbeat(sent.after, generation)
 	err := p.post(ctx, func(n *node) {
 		n.offerSeating(reply.Seating)
@@ -221,61 +157,6 @@ func (s *session) takeReply(
 		p.mesh.NoteGeneration(sent.known.Generation)
 	}
 	return nil
-}
-
-// correctRecord registers again if a restore or a recovery has brought back an earlier address,
-// incarnation or labels, which no heartbeat mends. It comes before the generation's first one:
-// two nodes that had each other's addresses could not swap them once both had been heard. A retired
-// node always registers, since the new generation may have forgotten to drain it.
-func (s *session) correctRecord(ctx context.Context) error {
-	p := s.process
-	if s.Fence.Generation <= max(s.describedIn, 1) {
-		return nil
-	}
-	request := &pdpb.GetStoreRequest{Header: s.Header(), StoreId: p.id}
-	answer, err := coord.Call(ctx, s.PD.GetStore, request)
-	own := p.describe(p.identity)
-	switch listed := answer.GetStore(); {
-	case errors.Is(err, coord.ErrRefused) || errors.Is(err, coord.ErrNotBootstrapped):
-		// There is no record, and the heartbeat sees to that.
-		return nil
-	case err == nil && listed != nil && !isGone(listed):
-		holding := pdext.HoldingIn(answer.XXX_unrecognized)
-		if !p.Retired && describesAlike(listed, own) && holding.Incarnation == p.history.Current {
-			break
-		}
-		// A process that has been superseded would be refused for ever, and not learn why.
-		if err := p.checkHolding(holding, p.toldCoordinator.Load()); err != nil {
-			return err
-		}
-		_, err = calls.Register(ctx, s.Leader, own, pdext.Claim{Incarnation: p.history.Current})
-	}
-	if err == nil {
-		s.describedIn = s.Fence.Generation
-	}
-	return err
-}
-
-func describesAlike(a, b *metapb.Store) bool {
-	labelsOf := func(node *metapb.Store) map[string]string {
-		labels := map[string]string{}
-		for _, label := range node.Labels {
-			labels[label.Key] = label.Value
-		}
-		return labels
-	}
-	return a.Address == b.Address && a.Version == b.Version && maps.Equal(labelsOf(a), labelsOf(b))
-}
-
-func (s *session) noteFence(ctx context.Context, header *pdpb.ResponseHeader) error {
-	fence, _ := protocol.FenceOf(header)
-	return s.process.post(ctx, func(n *node) {
-		if n.fence.Before(fence) {
-			signal(s.heartbeatNow)
-			n.reports.wakeSender() // Even a node that leads nothing must name itself.
-		}
-		n.raiseFence(fence)
-	})
 }
 
 // stats begins a heartbeat, with the figures that the metrics show too.

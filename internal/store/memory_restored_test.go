@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Node 2 is put back with its memory, and reaches only node 3, which lacks the last write. Node 1
@@ -271,7 +272,7 @@ func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
 	for range 100 {
 		restored.inspect(func(n *node) { n.disk.MustSync = true })
 	}
-	time.Sleep(3 * heartbeatInterval)
+	time.Sleep(3 * protocol.HeartbeatInterval)
 	c.cutOff.Clear()
 	c.within("the old disk is set aside", func() bool { return restored.id() > 3 })
 }

@@ -3,10 +3,11 @@ package store
 import (
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/store/reportqueue"
 	"github.com/ledgerline/meridian/internal/store/wire"
+	"github.com/ledgerline/meridian/nodekit/reporter"
 )
 
 // Either would add a report of every range to the load of a leader that is slow already.
@@ -19,23 +20,21 @@ func TestNeitherANewStreamNorASlowLeaderMakesAllRangesReport(t *testing.T) {
 	leader := c.hostOf(c.routeTo(testKey(0)).leader)
 	c.await("every report has its receipt", func() (isSettled bool) {
 		leader.inspect(func(n *node) {
-			queue := n.reports.ranges
-			isSettled = !queue.IsReady()
+			isSettled = !n.reports.HasReports()
 			for _, r := range n.replicas {
-				isSettled = isSettled && !queue.AwaitsReceipt(r.reportedInPack)
+				isSettled = isSettled && !n.reports.AwaitsReceipt(r)
 			}
 			if !isSettled {
 				return
 			}
-			n.beginStream()
-			first := n.takeBatch(false)
-			if first.digest == nil || len(first.reports) > 0 {
+			n.reports.BeginStream()
+			first := n.reports.TakeBatch(false)
+			if first.Digest == nil || len(first.Reports) > 0 {
 				t.Error("a new stream begins with reports, and not with a digest")
 			}
-			queue.NoteReceipt(first.nameSerial)
-			n.confirmation.sentAt -= 2 * digestTimeoutTicks
-			n.tickConfirmation()
-			if queue.IsReady() {
+			n.reports.NoteReceipt(first.NameSerial)
+			tickReportsAfter(n, 2*reporter.DigestTimeoutTicks)
+			if n.reports.HasReports() {
 				t.Error("ranges report although the leader has yet to come to the digest")
 			}
 		})
@@ -53,19 +52,20 @@ func TestACheckedDigestLeavesOutARangeWithoutAQuorum(t *testing.T) {
 	leader := c.hostOf(c.routeTo(testKey(0)).leader)
 	leader.inspect(func(n *node) {
 		leader.side.Store(1)
-		n.beginRechecks(n.fence)
-		n.confirmation.checks.endsAt = n.now
-		n.tickConfirmation()
-		b := n.takeBatch(true)
-		if b.digest == nil || b.digest.Sums != new(rangemap.Digest).Sums || len(b.reports) > 0 {
+		n.reports.NoteChecksDemanded(n.fence)
+		tickReportsAfter(n, reporter.CheckWaitTicks)
+		b := n.reports.TakeBatch(true)
+		if b.Digest == nil || b.Digest.Sums != new(rangemap.Digest).Sums || len(b.Reports) > 0 {
 			t.Error("it vouches for a range without the quorum check that was demanded")
 		}
-		n.reportDiffering(n.fence, rangemap.BucketSet{}, true)
-		for r := range n.confirmation.withheld {
-			n.passesRecheck(r)
+		n.reports.NoteDiffering(n.fence, rangemap.BucketSet{}, true)
+		source := reportSource{n}
+		for _, r := range source.Led() {
+			source.PassesCheck(r)
 			r.recheck.passed = true
-			n.retryWithheld()
-			if isItemized := n.takeItems() != nil; isItemized != n.mayReport(r) {
+			tickReportsAfter(n, 0)
+			isItemized := n.reports.TakeBatch(true).Items != nil
+			if isItemized != source.MayReport(r) {
 				t.Error("a range that was withheld is not itemized once it may report")
 			}
 		}
@@ -83,7 +83,7 @@ func TestDemandedChecksEndInADigestAndOnlyWhatDiffersReports(t *testing.T) {
 	c.await("the range may report", func() (mayReport bool) {
 		c.hostOf(route.leader).inspect(func(n *node) {
 			r := n.replicas[route.Region.Id]
-			mayReport = n.mayReport(r) && !n.reports.ranges.IsReady()
+			mayReport = (reportSource{n}).MayReport(r) && !n.reports.HasReports()
 			if mayReport {
 				expectOnlyWhatDiffers(t, n, r)
 			}
@@ -93,31 +93,59 @@ func TestDemandedChecksEndInADigestAndOnlyWhatDiffersReports(t *testing.T) {
 }
 
 func expectOnlyWhatDiffers(t *testing.T, n *node, r *replica) {
-	n.reports.ranges = reportqueue.New[*replica]()
-	n.beginRechecks(n.fence)
-	if n.takeBatch(true).digest != nil {
+	own := n.reports
+	defer func() { n.reports = own }()
+	n.reports = reporter.New(n.id, reportSource{n})
+	n.reports.NoteChecksDemanded(n.fence)
+	if n.reports.TakeBatch(true).Digest != nil {
 		t.Error("the digest does not wait for the checks")
 	}
 	for _, led := range n.replicas {
 		for _, p := range led.Region.Peers {
-			if led.recheck != nil {
-				n.noteRecheck(led, wire.Message{From: p.Id, Index: led.recheck.id})
+			if led.recheck != nil &&
+				led.noteRecheck(wire.Message{From: p.Id, Index: led.recheck.id}) {
+				n.reports.NoteChecked(led)
 			}
 		}
 	}
-	b := n.takeBatch(true)
-	if b.digest == nil || !b.checksDigest || len(b.reports) > 0 {
+	b := n.reports.TakeBatch(true)
+	if b.Digest == nil || !b.DigestIsChecked || len(b.Reports) > 0 {
 		t.Error("the checks end in reports, and not in a digest")
 	}
 	all := ^uint64(0)
-	n.reportDiffering(n.fence, rangemap.BucketSet{all, all, all, all}, true)
-	b = n.takeBatch(true)
-	if b.items == nil || len(b.items.Items) == 0 || len(b.reports) > 0 {
+	n.reports.NoteDiffering(n.fence, rangemap.BucketSet{all, all, all, all}, true)
+	b = n.reports.TakeBatch(true)
+	if b.Items == nil || len(b.Items.Items) == 0 || len(b.Reports) > 0 {
 		t.Error("buckets that differ are reported, and not itemized")
 	}
-	n.reportUnconfirmed(n.fence, []uint64{r.id()})
-	b = n.takeBatch(true)
-	if len(b.reports) != 1 || n.confirmation.doneFor != n.fence {
-		t.Errorf("%d ranges report where one differed", len(b.reports))
+	n.reports.NoteUnconfirmed(n.fence, []uint64{r.id()})
+	b = n.reports.TakeBatch(true)
+	if len(b.Reports) != 1 || !n.reports.IsConfirmed() {
+		t.Errorf("%d ranges report where one differed", len(b.Reports))
 	}
+}
+
+// tickReportsAfter gives only the node's reports a tick, at least so much later. The tick is one
+// that retries withheld ranges, and in which no unchanged range takes its turn to report.
+func tickReportsAfter(n *node, wait reporter.Tick) {
+	now := n.now
+	n.now += tick(wait)
+	for n.now%ticksPerSecond != ticksPerSecond/2 {
+		n.now++
+	}
+	n.reports.Tick()
+	n.now = now
+}
+
+func TestRemovedRulesOfTheDigestAreCaught(t *testing.T) {
+	const digest = "../../nodekit/reporter/digest.go"
+	mutant.EachCaught(t, "internal/store", map[string]mutant.Mutant{
+		"TestACheckedDigestLeavesOutARangeWithoutAQuorum": {
+			File: digest, Old: " || !p.passesCheck(r)", Says: "without the quorum check",
+		},
+		"TestNeitherANewStreamNorASlowLeaderMakesAllRangesReport": {
+			File: digest, Old: "p.queue.AwaitsReceipt(c.serial)", New: "false",
+			Says: "yet to come to the digest",
+		},
+	})
 }

@@ -64,5 +64,5 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 	n.bans.ChooseCandidates(nodes)
 	n.nodeList.fetchedAt = n.now
 	n.nodeList.drawnAt = n.now
-	n.reports.ranges.Retry()
+	n.reports.Retry()
 }

@@ -172,7 +172,7 @@ func (n *node) carryOut(order pdext.Order) error {
 			s.Declared = source.Declared / uint64(len(descriptors))
 		}
 		created := n.create(s, initialProgress(s.Region.Peers[0].Id, watermarks))
-		n.reports.add(created)
+		n.reports.Add(created)
 		slog.Warn("rebuilt a range", "node", n.id, "range", created.id(), "from", order.Source)
 	}
 	return nil

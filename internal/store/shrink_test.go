@@ -124,7 +124,9 @@ func TestARemovalThatCannotBeCommittedCanBeRecovered(t *testing.T) {
 	c.hosts[2].stop()
 	leader.removeAndWrite(2)
 	isSilent := func() (silent bool) {
-		leader.inspect(func(n *node) { silent = !n.mayReport(n.replicaAt(testKey(0))) })
+		leader.inspect(func(n *node) {
+			silent = !(reportSource{n}).MayReport(n.replicaAt(testKey(0)))
+		})
 		return silent
 	}
 	c.await("the leader stops reporting", isSilent)

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Each scene gives up a range's leader, at least one of its followers, and any other nodes, often
@@ -55,7 +56,7 @@ func (c *cluster) beginToReplaceANotaryOf(node uint64) {
 	c.cutOff.Store(silent, true)
 	c.seating.heardAt[silent] = time.Now().Add(-fakeNotaryDeadAfter)
 	unlock()
-	time.Sleep(rand.N(4 * heartbeatInterval))
+	time.Sleep(rand.N(4 * protocol.HeartbeatInterval))
 	c.cutOff.Delete(silent)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/uplink"
 )
 
 // The coordinator repeats a split until it is done, and the search for the middle of a full range
@@ -32,7 +33,7 @@ func TestARepeatedSplitDoesNotSearchTheRangeAgain(t *testing.T) {
 	}
 	before := c.newID()
 	order := c.stamp(c.routeTo(key), split())
-	for range maxSplitsPlanned {
+	for range uplink.MaxSplitsPlanned {
 		c.send(order)
 	}
 	c.insist(key, func(route) command { return *order }, func(route) bool {
@@ -40,7 +41,7 @@ func TestARepeatedSplitDoesNotSearchTheRangeAgain(t *testing.T) {
 	})
 	c.awaitQuiescence()
 	// A repeat may still come between the end of a search and the split.
-	if searches := (c.newID() - before) / idsPerSplit; searches > maxSplitsPlanned/2 {
+	if searches := (c.newID() - before) / idsPerSplit; searches > uplink.MaxSplitsPlanned/2 {
 		t.Errorf("the range was searched %d times for one split", searches)
 	}
 }

@@ -144,7 +144,7 @@ func (n *node) stayQuiesced(r *replica) {
 		for _, p := range slices.DeleteFunc(slices.Clone(r.Region.Peers), r.unchanged.counts) {
 			r.behind = append(r.behind, p.Id)
 		}
-		n.reports.addInBulk(r)
+		n.reports.AddInBulk(r)
 	}
 	r.unchanged = nil
 	r.mayStayQuiesced = true

@@ -51,7 +51,7 @@ func (n *node) probeWitnesses() {
 		}
 	}
 	if awaited < n.awaitedWitnesses {
-		n.reports.ranges.Retry()
+		n.reports.Retry()
 	}
 	n.awaitedWitnesses = awaited
 }

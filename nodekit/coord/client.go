@@ -344,3 +344,13 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// ReportLocks asks the leader in use for the safe point. See package locksearch.
+func (c *Client) ReportLocks(
+	ctx context.Context, report protocol.LockReport,
+) (*pdpb.GetGCSafePointResponse, error) {
+	leader := c.Leader()
+	request := &pdpb.GetGCSafePointRequest{Header: leader.Header()}
+	protocol.SetLockReport(request, report)
+	return Call(ctx, leader.PD.GetGCSafePoint, request)
+}

@@ -124,3 +124,24 @@ func AnswersOf(message *pdpb.RegionHeartbeatRequest) (node model.NodeID, _ []Ans
 	}
 	return model.NodeID(numbers[0]), answers, nil
 }
+
+const confirmationField protowire.Number = 7105
+
+// PackConfirmation puts a peer's signed verdicts in a pack that has no reports.
+func PackConfirmation(h *pdpb.RequestHeader, signed []byte) *pdpb.RegionHeartbeatRequest {
+	message := Pack(h, nil)
+	tagged := protowire.AppendTag(message.XXX_unrecognized, confirmationField, protowire.BytesType)
+	message.XXX_unrecognized = protowire.AppendBytes(tagged, signed)
+	return message
+}
+
+// SignedConfirmationOf returns what PackConfirmation has put in a message.
+func SignedConfirmationOf(message *pdpb.RegionHeartbeatRequest) (signed []byte, found bool) {
+	return tuple.Find(message.XXX_unrecognized, confirmationField)
+}
+
+// Displaces says whether a claim about a range would take the place of a replica that has its ID or
+// overlaps it. One with a higher version is safe, since its own report will replace the claim.
+func Displaces(claimed *model.Range, id model.RangeID, version uint64) bool {
+	return claimed.ID == id || claimed.Epoch.Version >= version
+}

@@ -1,10 +1,15 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/nodekit/model"
 )
+
+// HeartbeatInterval is how often a node sends its figures.
+const HeartbeatInterval = 500 * time.Millisecond
 
 // Figures is what a storage node says of itself in each heartbeat. TiKV gives only Stats.
 type Figures struct {

@@ -82,7 +82,7 @@ func (p *Placement) receiveReports(
 		if err != nil {
 			session.Reject(0, err)
 		}
-		if signed, found := pdext.SignedConfirmationOf(message); found && signatures.Allow() {
+		if signed, found := protocol.SignedConfirmationOf(message); found && signatures.Allow() {
 			// The sender has only passed it on, so a bad one is not held against the sender.
 			if err := p.takeConfirmation(l, signed); err != nil {
 				slog.Debug("ignored a confirmation", "why", err)

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/locksearch"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -114,7 +115,7 @@ func TestARangeIsClearOnlyOnceItsOldLocksHaveTheirVerdict(t *testing.T) {
 	r, config := newOneRange(t)
 	r.lock(safePoint, "above", locksPerRead+1)
 	old := r.lock(safePoint-10, "below", 2*locksPerRead+1)
-	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	c := &lockSearch{Config: config, search: search{Below: safePoint, Resolves: true}}
 	var s rangeSearch
 	for _, outcome := range []*mvcc.Outcome{nil, {MinCommitTS: safePoint}} {
 		r.outcome = outcome
@@ -146,7 +147,7 @@ func TestALiveTransactionIsRolledBackOnlyBelowTheSafePoint(t *testing.T) {
 			StartVersion: startTS, LockTtl: 1 << 40,
 		})
 	}
-	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	c := &lockSearch{Config: config, search: search{Below: safePoint, Resolves: true}}
 	c.searchRange(t.Context(), new(rangeSearch), new(kvrpcpb.Context))
 	locks, err := mvcc.FindLocks(r.db, r.state, nil, safePoint+1, 10)
 	if len(locks) != 1 || string(locks[0].Key) != "at" {
@@ -201,7 +202,7 @@ func TestASearchBeginsAgainInANewGeneration(t *testing.T) {
 		config.Read = func(
 			ctx context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
 		) error {
-			now += reportInterval
+			now += locksearch.Interval
 			return read(ctx, route, use)
 		}
 		config.Replicas = func(context.Context) (led []Replica, _ error) {
@@ -258,7 +259,7 @@ func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
 		if route.RegionId != 2 {
 			return use(r.db, mvcc.Range{End: keycodec.Encode([]byte("a"))})
 		}
-		now += reportInterval / 2
+		now += locksearch.Interval / 2
 		return use(r.db, r.state)
 	}
 	config.Replicas = func(context.Context) (led []Replica, _ error) {
@@ -282,7 +283,7 @@ func TestALongSearchOfOneRangeHoldsUpNoReport(t *testing.T) {
 	}
 	c := &lockSearch{Config: config, cleared: new(clearedPoint)}
 	labtest.Must(t, c.pass(t.Context()))
-	if clear != 2 || named.Range != 2 || now > 2*reportInterval {
+	if clear != 2 || named.Range != 2 || now > 2*locksearch.Interval {
 		t.Fatalf("after %v, %d ranges are clear, and the lock %+v is named", now, clear, named)
 	}
 	for c.hasMore {
@@ -298,9 +299,9 @@ func TestManyExpiredLocksAboveTheSafePointHoldUpNoSearch(t *testing.T) {
 	r.lock(safePoint-10, "m", 8*locksPerRead)
 	r.outcome = &mvcc.Outcome{IsDecided: true}
 	r.proposals = 0
-	config.Now = func() time.Duration { return time.Duration(r.proposals) * reportInterval }
+	config.Now = func() time.Duration { return time.Duration(r.proposals) * locksearch.Interval }
 	// The node may resolve them, but the search is for an earlier safe point.
-	c := &lockSearch{Config: config, searchedFor: safePoint - 20, resolves: true}
+	c := &lockSearch{Config: config, search: search{Below: safePoint - 20, Resolves: true}}
 	var s rangeSearch
 	c.searchRange(t.Context(), &s, new(kvrpcpb.Context))
 	if s.clear || !c.hasMore {
@@ -322,7 +323,7 @@ func TestLocksThatNameEachOtherHoldUpNoSearch(t *testing.T) {
 		})
 	}
 	r.outcome = &mvcc.Outcome{IsDecided: true, CommitTS: 11}
-	c := &lockSearch{Config: config, searchedFor: safePoint, resolves: true}
+	c := &lockSearch{Config: config, search: search{Below: safePoint, Resolves: true}}
 	var s rangeSearch
 	if lock := c.searchRange(t.Context(), &s, new(kvrpcpb.Context)); !s.clear {
 		t.Fatalf("the search has stopped at %v", lock)

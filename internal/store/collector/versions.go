@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/nodekit/locksearch"
 )
 
 // retryInterval is how soon a range is tried again, and how soon a newly led one is noticed.
@@ -57,7 +58,7 @@ func (c *removal) run(ctx context.Context) {
 		if mvcc.KeepFrom(c.cleared.keepFrom.Load()).Limit(safePoint) < safePoint {
 			// A quick search ends before the other nodes have reported on their own locks. Without
 			// this wait, outcomes would be written only to be removed seconds later.
-			machine.Sleep(ctx, 3*reportInterval)
+			machine.Sleep(ctx, 3*locksearch.Interval)
 		}
 		// PD takes any safe point, and one in the future would block every transaction for good.
 		if err := c.Issued.Check(ctx, safePoint); err != nil {

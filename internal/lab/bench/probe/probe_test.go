@@ -67,8 +67,8 @@ func TestALeaderThatTrustsAStaleViewIsCaught(t *testing.T) {
 		// Half the ranges report only to their first leader, or the map would be stale for a mere
 		// moment.
 		mutant.Edit{File: "internal/store/report.go", Old: "return r.serves() &&",
-			New: "return (r.id()%2 == 1 || r.reportedTo.Term == 0 || r.reportedTo == n.fence) " +
-				"&& r.serves() &&"},
+			New: "return (r.id()%2 == 1 || r.marks.ReportedTo.Term == 0 || " +
+				"r.marks.ReportedTo == n.fence) && r.serves() &&"},
 		mutant.Edit{
 			File: "internal/placement/planner/safety.go",
 			Old:  "return r.Fresh && r.Leader != 0",

@@ -5,8 +5,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/store/reportqueue"
 	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/reportqueue"
 )
 
 // A node that imitates ours keeps its backlog in the queue that real nodes use, and so waits for

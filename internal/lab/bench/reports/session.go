@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/store/reportqueue"
 	"github.com/ledgerline/meridian/nodekit/protocol"
+	"github.com/ledgerline/meridian/nodekit/reportqueue"
 )
 
 // These periods are those of a real storage node.
