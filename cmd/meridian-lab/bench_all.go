@@ -80,6 +80,7 @@ Every timestamp and route is checked. Waits are in ms, from when each request wa
 quieter half of the gateways. Memory and descriptors are the most that one server held. 'own lag' is the p99 of how
 late the generator made a request, sent it and read its answer: past a fifth of the p99, a row says GENERATOR-BOUND.
 'spells' counts the seconds in which a request waited for over 40 ms. --json has the waits of every second.
+'stolen' is the cores that a virtual machine's host withheld: past 0.2, a row says NOISY-HOST.
 
 Events: ` + strings.Join(everything.Events(1, true), ", ") + `.
 

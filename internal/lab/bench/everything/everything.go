@@ -133,8 +133,11 @@ func (r *run) measure(ctx context.Context, e event) (Row, error) {
 	termBefore := r.Term()
 	awaitProfiles := r.startProfiles(ctx, e.name)
 	meter := startMeter(r.Group)
-	row.from = time.Now()
+	began := time.Now()
+	stolenBefore := stolenTime()
+	row.from = began
 	err := e.play(r, ctx, &row)
+	row.StolenCores = float64(stolenTime()-stolenBefore) / float64(time.Since(began))
 	if row.to.IsZero() {
 		row.to = time.Now()
 	}

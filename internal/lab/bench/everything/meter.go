@@ -71,6 +71,17 @@ func (m meter) stop() []Server {
 	return <-m.result
 }
 
+// stolenTime is for how long the host of a virtual machine has withheld its processors, summed over
+// all of them. It is zero if that is not known.
+func stolenTime() time.Duration {
+	const jiffy = 10 * time.Millisecond
+	stat, _ := os.ReadFile("/proc/stat")
+	var other, steal time.Duration
+	_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d %d",
+		&other, &other, &other, &other, &other, &other, &other, &steal)
+	return steal * jiffy
+}
+
 // startProfiles profiles each server's CPU and allocations from the start of an event, if asked.
 // A server that the event stops leaves none.
 func (r *run) startProfiles(ctx context.Context, event string) (wait func() error) {

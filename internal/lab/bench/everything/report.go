@@ -27,6 +27,8 @@ type Row struct {
 	// Starts is zero unless gateways were restarted, and Breakdown is nil without traces.
 	Starts    load.Spread     `json:"starts,omitzero"`
 	Breakdown *load.Breakdown `json:"breakdown,omitempty"`
+	// StolenCores is how many cores the host of a virtual machine withheld, on average.
+	StolenCores float64 `json:"stolen_cores"`
 	// Elections counts the Raft terms that began, until the cluster had recovered.
 	Elections uint64   `json:"elections"`
 	Servers   []Server `json:"servers"`
@@ -140,7 +142,7 @@ func (r Row) String() string {
 			short(r.RoutesPerS), short(r.RouteP99Ms), short(r.RouteWorstMs))
 	}
 	fmt.Fprintf(&out, "%s cores, %d MiB, %d fds; %s", strings.Join(cores, "+"),
-		most.MemoryBytes>>20, most.OpenFiles, r.ownLag())
+		most.MemoryBytes>>20, most.OpenFiles, r.doubts())
 	if r.WorkersBusy > 0 {
 		fmt.Fprintf(&out, ", %.0f%% busy", 100*r.WorkersBusy)
 	}
@@ -159,11 +161,21 @@ func (r Row) String() string {
 	return out.String()
 }
 
-func (r Row) ownLag() string {
+// noisyCores is where a host begins to decide the p99. On 32 cores, 1% of requests can meet a
+// stolen core once 0.3 cores are stolen (journal/load-generator.md).
+const noisyCores = 0.2
+
+// doubts says how much of the waits may not be the product's.
+func (r Row) doubts() string {
+	text := "own lag " + short(r.OwnLagP99Ms)
 	if r.IsGeneratorBound() {
-		return "own lag " + short(r.OwnLagP99Ms) + " GENERATOR-BOUND"
+		text += " GENERATOR-BOUND"
 	}
-	return "own lag " + short(r.OwnLagP99Ms)
+	text += fmt.Sprintf(", stolen %.2f", r.StolenCores)
+	if r.StolenCores > noisyCores {
+		text += " NOISY-HOST"
+	}
+	return text
 }
 
 // spellMs is the longest that a request should wait while nothing fails.
@@ -194,7 +206,7 @@ func (r Report) Line() string {
 	for _, row := range r.Rows {
 		fmt.Fprintf(&out, "%s p50 %s p99 %s max %s spells %d/%ds, %s, %s msg/s",
 			row.Event, short(row.P50Ms), short(row.P99Ms), short(row.WorstMs),
-			row.spellSeconds(), len(row.BySecond), row.ownLag(), short(row.MessagesPerS))
+			row.spellSeconds(), len(row.BySecond), row.doubts(), short(row.MessagesPerS))
 		if row.RoutesPerS > 0 {
 			fmt.Fprintf(&out, ", routes p99 %s max %s",
 				short(row.RouteP99Ms), short(row.RouteWorstMs))

@@ -197,17 +197,20 @@ func (s share) zone() zone.Name {
 // of 10,000 has a tenth of all requests, so with equal numbers its worker would decide the p99.
 func (s share) gateways() (rates []float64, busy int) {
 	const (
-		// A message costs a worker about 14 µs and a request about 1 µs. At the peak, pacing
-		// holds a gateway to a few hundred messages a second.
-		messageCost     = 14
-		maxMessagesPerS = 300
+		// A message costs a worker about 20 µs, and a request about 1 µs with its share of lookups.
+		// At the peak, pacing keeps a gateway's messages about 5 ms apart.
+		messageCost = 20
+		intervalS   = 0.005
+		// The shares must be even when the load is at its worst: in a burst during a flood.
+		worstFactor = 6
 	)
 	total := s.Plan.totalWeight()
 	work := make([]float64, s.Of)
 	for n := range s.Plan.Gateways {
 		rate := s.Plan.weight(n) * s.Plan.Rate / total
 		worker := slices.Index(work, slices.Min(work))
-		work[worker] += rate + messageCost*min(rate, maxMessagesPerS)
+		worst := worstFactor * rate
+		work[worker] += worst + messageCost*worst/(1+worst*intervalS)
 		if worker != s.Index {
 			continue
 		}
