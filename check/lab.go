@@ -175,6 +175,8 @@ func (l *lab) commandOf(
 	cmd.Env = append(cmd.Env, "MERIDIAN_BOOT_DIR=/run/operator")
 	if l.tls {
 		cmd.Env = append(cmd.Env, "MERIDIAN_CERTS="+l.certs("admin"))
+		isLone := !strings.Contains(l.memberAddrs(), ",")
+		cmd.Env = append(cmd.Env, fmt.Sprint("MERIDIAN_LONE_MEMBER=", isLone))
 	}
 	var output, errors bytes.Buffer
 	cmd.Stdout = &output

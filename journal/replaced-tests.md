@@ -1451,3 +1451,8 @@ These tests were changed:
 
 `TestServingListsAreSentOnlyWhenTheyChange` and `TestASessionThatEndsReadsNothingOfItsLastEvent` moved with their code, from `internal/store` to `nodekit/uplink`. The first keeps its cases. The second now runs the last event on another goroutine.
 The three tests in `internal/store/newstream_test.go` reach the reporter through its methods, and move the node's tick where they used to move a deadline. Their two mutants moved there from `internal/placement`, and remove the same safeguards.
+## Commands that need a second word
+
+Tests and `check` now give `--lone-member` to commands that call a group of one under TLS, as the manual tells its operator to. Their assertions are the same.
+`TestAnOperatorsCommandDoesNotGoToARevokedMember` is stricter: it excused a command that had heard no honest member for 2 s. Its mutant now drops the survey's verdict, where it skipped the survey.
+`TestEachRoleIsHeldToItsRights` leaves the new role `observer` out of its part on Meridian's own protocols, which `TestAnObserverOnlyObserves` covers.

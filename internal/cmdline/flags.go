@@ -40,7 +40,7 @@ type LoneMemberFlag struct {
 	// LoneMember lets a group of one start under TLS. It is off because the thief of a revoked
 	// member's certificate can pose as such a group. Turn it on only if the group has one member,
 	// or one certificate name. It gains no speed. See journal/bugs/revoked-member-alone.md.
-	LoneMember bool `help:"With TLS, believe a group that has only one member, or one certificate name."`
+	LoneMember bool `env:"MERIDIAN_LONE_MEMBER" help:"With TLS, believe a group that has only one member, or one certificate name."`
 }
 
 // SeedsAt returns what the process has been told about its members.

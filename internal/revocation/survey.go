@@ -2,90 +2,82 @@ package revocation
 
 // An operator's command calls whichever member answers first, and the thief of a revoked member's
 // certificate could be that one. It could then call the cluster healthy, confirm a revocation that
-// it drops, or hand out a false backup. So a command first asks all its addresses who is revoked.
-//
-// Unlike a gateway, it needs no second word. It must work with the last survivor of a disaster.
+// it drops, or hand out a false backup. So a command follows the members' lists as a gateway does,
+// and has its admin client wait for a second word (package adminclient).
 
 import (
-	"bufio"
 	"context"
 	"crypto/x509"
-	"encoding/json"
-	"io"
-	"net/http"
-	"slices"
+	"net"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// SurveyTime is how long a silent address can delay a command, if the others do not suffice.
-const SurveyTime = 2 * time.Second
+// surveyTime is how long a silent address can delay a command, if the others do not suffice.
+const surveyTime = 2 * time.Second
 
-// memberList is what the member at one address has said. Its certificate is nil if none answered.
-type memberList struct {
-	addr    string
-	member  *x509.Certificate
-	revoked []string
+// Survey is what a command has heard about revocations from the members at its addresses.
+type Survey struct {
+	*revoked.Watcher
+	tally *revoked.Tally
+	// changed has an element if the tally has changed since it was last looked at.
+	changed chan struct{}
+	// met has the *x509.Certificate that each address has last shown.
+	met sync.Map
 }
 
-// Survey asks the members at addrs who is revoked, and returns a check of a server's certificate.
-// It waits until members of two names have answered and none is accused, or else for all addresses.
-func Survey(
-	ctx context.Context, m *machine.Machine, id *trust.Identity, addrs []string,
-) (isRevoked func(*x509.Certificate) bool) {
-	tally := revoked.NewTally(revoked.Seeds{Addrs: addrs}, func(_, _ []string) {})
-	if id == nil || len(addrs) < 2 {
-		return tally.Refuses
-	}
-	ctx, cancel := context.WithTimeout(ctx, SurveyTime)
-	defer cancel()
-	lists := make(chan memberList, len(addrs))
-	for _, addr := range addrs {
-		go func() { lists <- askMember(ctx, m, id, addr) }()
-	}
-	var heard []*x509.Certificate
-	names := map[string]bool{}
-	for range addrs {
-		list := <-lists
-		if list.member == nil {
-			continue
+// StartSurvey follows the members until ctx ends. It returns once the lists rest on more than a
+// thief's word, or after a moment if too few members answer.
+func StartSurvey(
+	ctx context.Context, m *machine.Machine, id *trust.Identity, seeds revoked.Seeds,
+) *Survey {
+	s := &Survey{changed: make(chan struct{}, 1)}
+	s.tally = revoked.NewTally(seeds, func(_, _ []string) {
+		select {
+		case s.changed <- struct{}{}:
+		default: // The last change has yet to be looked at.
 		}
-		tally.Hear(list.addr, list.member, list.revoked)
-		heard = append(heard, list.member)
-		names[list.member.Subject.CommonName] = true
-		if len(names) >= 2 && !slices.ContainsFunc(heard, tally.Refuses) {
+	})
+	home := revoked.Home{
+		Cluster: func() uint64 { return 0 }, // The admin client chooses it later.
+		Roots:   func() *x509.CertPool { return id.ClientTLS().RootCAs },
+	}
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dialAnyHolder(ctx, m, id, addr)
+		if err == nil {
+			s.met.Store(addr, trust.CertificateOf(conn))
+		}
+		return conn, err
+	}
+	s.Watcher = revoked.Watch(ctx, s.tally, home, dial, true)
+
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	_ = s.AwaitSurvey(ctx) // The command goes on with what it has heard.
+	// A thief and an honest member accuse each other, and only a third can clear the honest one.
+	for s.areAllAccused() && ctx.Err() == nil {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+		}
+	}
+	return s
+}
+
+// IsRevoked checks a server's certificate.
+func (s *Survey) IsRevoked(cert *x509.Certificate) bool { return s.tally.Refuses(cert) }
+
+// areAllAccused is false if no server has answered.
+func (s *Survey) areAllAccused() (areAll bool) {
+	for _, cert := range s.met.Range {
+		areAll = s.IsRevoked(cert.(*x509.Certificate))
+		if !areAll {
 			break
 		}
 	}
-	return tally.Refuses
-}
-
-func askMember(
-	ctx context.Context, m *machine.Machine, id *trust.Identity, addr string,
-) memberList {
-	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
-	conn, err := dialer.Dial(ctx, addr)
-	if err != nil {
-		return memberList{}
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	request, err := http.NewRequest(http.MethodGet, "http://"+addr+revoked.Path, nil)
-	if err != nil || request.Write(conn) != nil {
-		return memberList{}
-	}
-	bounded := io.LimitReader(conn, revoked.MaxAnswerBytes)
-	response, err := http.ReadResponse(bufio.NewReader(bounded), request)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return memberList{}
-	}
-	var answer revoked.Answer
-	if json.NewDecoder(response.Body).Decode(&answer) != nil {
-		return memberList{}
-	}
-	return memberList{addr, trust.CertificateOf(conn), answer.Revoked}
+	return areAll
 }

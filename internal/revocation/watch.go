@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
@@ -134,14 +135,20 @@ func (l *List) AwaitSurvey(ctx context.Context) {
 	}
 }
 
-// dial accepts any certificate of the cluster's authority. The watcher checks its role, and the
-// tally whether it is revoked.
 func (l *List) dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := l.machine.Dial(ctx, addr)
+	return dialAnyHolder(ctx, l.machine, l.identity, addr)
+}
+
+// dialAnyHolder accepts any certificate of the cluster's authority. The watcher checks its role,
+// and the tally whether it is revoked.
+func dialAnyHolder(
+	ctx context.Context, m *machine.Machine, id *trust.Identity, addr string,
+) (net.Conn, error) {
+	conn, err := m.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	config := l.identity.ClientTLS()
+	config := id.ClientTLS()
 	config.VerifyConnection = nil
 	config.ServerName, _, _ = net.SplitHostPort(addr)
 	secured := tls.Client(conn, config)

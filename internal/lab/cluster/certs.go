@@ -30,6 +30,15 @@ func (c *Cluster) Certs(role trust.Role) string {
 // IsLone says whether the cluster is a group of one under TLS, which its callers must be told.
 func (c *Cluster) IsLone() bool { return c.config.TLS && c.config.Members == 1 }
 
+// OperatorFlags returns the flags with which an admin's command calls the cluster.
+func (c *Cluster) OperatorFlags() []string {
+	flags := []string{"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin)}
+	if c.IsLone() {
+		flags = append(flags, "--lone-member")
+	}
+	return flags
+}
+
 // GatewayOptions returns the options of a client or a Router that calls with a TLS configuration.
 func (c *Cluster) GatewayOptions(config *tls.Config) []client.Option {
 	options := []client.Option{client.WithTLS(config)}

@@ -21,8 +21,7 @@ import (
 func awaitWarning(t *testing.T, c *cluster.Cluster, code string, want bool) (got health.Warning) {
 	t.Helper()
 	labtest.Await(t, func() error {
-		output, err := labtest.Run(t,
-			"status", "--json", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+		output, err := labtest.Run(t, append([]string{"status", "--json"}, c.OperatorFlags()...)...)
 		if err != nil {
 			return err
 		}
@@ -46,7 +45,7 @@ func TestStatusWarnsWhileAMembersLogTakesNoLines(t *testing.T) {
 	reader := logToPipe(t, c.Members[0])
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	labtest.Must(t, reader.Close())
-	_, err := labtest.Run(t, "pause", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+	_, err := labtest.Run(t, append([]string{"pause"}, c.OperatorFlags()...)...)
 	if err == nil {
 		t.Fatal("an action is taken without a log")
 	}

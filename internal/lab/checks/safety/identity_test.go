@@ -80,8 +80,7 @@ func (s *storage) findLeader() {
 }
 
 func (s *storage) run(args ...string) (string, error) {
-	args = append(args, "--addr", s.AddrFlag(), "--certs", s.Certs(trust.Admin))
-	return labtest.Run(s.t, args...)
+	return labtest.Run(s.t, append(args, s.OperatorFlags()...)...)
 }
 
 func (s *storage) mustRun(args ...string) {

@@ -23,8 +23,7 @@ import (
 )
 
 func certCommand(t *testing.T, c *cluster.Cluster, args ...string) (string, error) {
-	flags := []string{"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin)}
-	return labtest.Run(t, slices.Concat([]string{"cert"}, args, flags)...)
+	return labtest.Run(t, slices.Concat([]string{"cert"}, args, c.OperatorFlags())...)
 }
 
 // knock returns nil if a node answers a caller at all.
