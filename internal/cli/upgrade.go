@@ -17,6 +17,9 @@ new version. They keep to the old version's formats, so any of them can be rolle
 way. Once you are sure that you will not roll back, finalize the upgrade. That is refused unless
 every member and storage node is up and runs a version that reads the new formats.
 
+Finalizing also turns the setting admit_unwrapped_pd off, unless you have set it to true. It is
+refused if that would stop a program which has taken a timestamp in the last 5 minutes.
+
     meridian status
     meridian backup /backups/meridian-before-finalizing
     meridian upgrade finalize`
@@ -33,6 +36,9 @@ func (c upgradeFinalizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return act(ctx, c.operatorFlags, admin.FinalizePath, nil, func(f admin.Finalized) {
+		if f.EndedUnwrappedPD {
+			fmt.Println("PD's unwrapped Go client is no longer served: admit_unwrapped_pd is off.")
+		}
 		if f.Level == f.PreviousLevel {
 			fmt.Printf("Format level %d was active already, and no member reads a newer one.\n",
 				f.Level)

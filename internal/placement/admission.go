@@ -7,9 +7,10 @@ package placement
 //
 // It also keeps the setting admit_unwrapped_pd, which the frontends enforce (pdapi/unwrapped.go).
 // That has a record of its own, because earlier releases rewrite the policy's record without it.
-// The copy in the policy is never read, but makes a change count as a decision (decisions.go).
+// The copy in the policy makes a change count as a decision (decisions.go).
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 	// refusalLevel is the format level from which client-go is refused. Until an upgrade has been
 	// finalized, gateways can still be moving to package client/txn.
 	refusalLevel = 2
-	// refusalMemory is how long `meridian status` tells of a refused gateway.
+	// refusalMemory is how long `meridian status` tells of a refused gateway, and how long a use of
+	// PD's unwrapped client keeps an upgrade from being finalized.
 	refusalMemory = 5 * time.Minute
 	// admissionKey repeats the setting admit_client_go until an upgrade is finalized, because
 	// release 0.1.1 rewrites the policy's record without it.
@@ -73,6 +75,37 @@ func SettingsAdmittingUnwrappedPD(records map[string][]byte) (names []string) {
 		names = append(names, "admit_client_go")
 	}
 	return names
+}
+
+// UnwrappedUse says when a frontend last served a caller that may be PD's unwrapped client.
+type UnwrappedUse struct {
+	Caller string
+	Age    time.Duration
+}
+
+// EndsUnwrappedPD says whether finalizing must turn admit_unwrapped_pd off, because only an upgrade
+// has left it on. It fails where the operator must decide. The last use is nil if there was none.
+func EndsUnwrappedPD(records map[string][]byte, last *UnwrappedUse) (bool, error) {
+	const remedy = "run `meridian settings set admit_unwrapped_pd=false` once every program " +
+		"opens that client with stockclient.Dial, or set it to true to accept that it can return " +
+		"wrong timestamps, and then finalize again"
+	var stored planner.Policy
+	if err := decodeRecord(records, policyKey, &stored); err != nil {
+		return false, err
+	}
+	switch {
+	case records[leadership.RefusesUnwrappedKey] != nil || stored.ChoseUnwrappedPD:
+		return false, nil
+	case stored.Settings.AdmitUnwrappedPD:
+		// Any change of the policy stores that, whichever setting the operator has named.
+		return false, fmt.Errorf("%w: PD's unwrapped Go client is served, and the log does not "+
+			"say whether you chose that or an upgrade left it on: %s", ErrRefused, remedy)
+	case last != nil && last.Age <= refusalMemory && !stored.Settings.AdmitClientGo:
+		return false, fmt.Errorf("%w: finalizing ends timestamps for PD's unwrapped Go client, "+
+			"and %.100q seems to have used it %v ago: %s",
+			ErrRefused, last.Caller, last.Age.Round(time.Second), remedy)
+	}
+	return true, nil
 }
 
 // NodesRefuseClientGo is what the storage nodes are told at each heartbeat.

@@ -27,3 +27,23 @@ A member or relay of an earlier release serves everybody.
 
 **Tests.** `TestANewClusterRefusesTimestampsToPDsUnwrappedClient` and `TestAnUpgradedClusterServesPDsUnwrappedClientUntilItIsToldNotTo` in
 `internal/lab/checks/txntest`, and `TestARelayFollowsTheNewestRulingThatItHasHeard` in `internal/api/pdapi`.
+
+## An upgraded cluster served it for good
+
+The fix above left every cluster that an earlier release had founded as open as before, with only a note in `status`. Finalizing level 3 now turns the setting off (`placement.EndsUnwrappedPD`).
+
+| what the log holds | finalizing |
+|---|---|
+| The setting is off. | Goes on. |
+| It is on, and an operator has named it in `settings set` on this release. | Goes on, and leaves it on. |
+| It is on, also in the policy's record. | Asks. Release 0.2.0 writes that copy at any change of the policy, so it may be a choice or an accident. |
+| It is on, but not in that record, so nobody has ever set it. | Turns it off, unless such a caller was served in the last 5 minutes. |
+
+The word of a use needs no new message. A frontend that has met an unmarked stream already asks every member for its ruling twice a second, and the question now names the last use. A relay of 0.2.0 cannot, so its question itself counts as one.
+One request in each half second leaves the shortcut in order to be noted.
+
+Two designs were not built. To ask whenever the setting is on would need no word from frontends, but would stop every such upgrade for a question that the cluster can answer. To finalize without an operator after a week would end the rollback unasked.
+
+A program that takes a timestamp only once a night is not seen, and is refused afterwards, with the remedy. So is one whose only frontend has restarted along with every member since its last call. A restore that finalizes again by itself leaves the setting as the backup had it, and `status` says so.
+
+**Tests.** The three that begin with `TestFinalizing` in `txntest`, each with a mutant.

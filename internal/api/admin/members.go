@@ -27,6 +27,8 @@ const FinalizePath = "/api/upgrade/finalize"
 type Finalized struct {
 	PreviousLevel int `json:"previous_format_level"`
 	Level         int `json:"format_level"`
+	// EndedUnwrappedPD says that the setting admit_unwrapped_pd has been turned off.
+	EndedUnwrappedPD bool `json:"ended_unwrapped_pd,omitempty"`
 }
 
 // Preference says where the leader should be, in one of two ways. With neither, it may be anywhere.

@@ -101,16 +101,6 @@ func (s *Server) handOverTo(ctx context.Context, name string) error {
 	return s.member.Handover(ctx, name)
 }
 
-func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {
-	previous := s.member.State().ActiveFormatLevel()
-	leader, err := s.placement.Leader(r.Context())
-	if err == nil {
-		err = leader.FinalizeUpgrade(r.Context())
-	}
-	level := s.member.State().ActiveFormatLevel()
-	return admin.Finalized{PreviousLevel: previous, Level: level}, httpjson.AsRefusal(err)
-}
-
 // addMember succeeds for a member that is listed already, so that it can be repeated.
 func (s *Server) addMember(r *http.Request) (any, error) {
 	member, err := httpjson.Decode[leadership.Member](r)

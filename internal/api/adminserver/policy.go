@@ -306,6 +306,9 @@ func putSettings(p *planner.Policy, values map[string]string) error {
 		if err := fields[i].set(value); err != nil {
 			return err
 		}
+		if fields[i].value == &p.Settings.AdmitUnwrappedPD {
+			p.ChoseUnwrappedPD = p.Settings.AdmitUnwrappedPD
+		}
 	}
 	return nil
 }

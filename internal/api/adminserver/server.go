@@ -27,6 +27,8 @@ type Server struct {
 	// KeptFromRelays, if set, counts the stock PD clients that stay with this member because relays
 	// are not trusted.
 	KeptFromRelays func() int
+	// LastUnwrappedUse must be set. Its result is nil if no frontend has told of such a use.
+	LastUnwrappedUse func() *placement.UnwrappedUse
 	// CutOff closes the connections of those whom some records revoke. It must be set with TLS.
 	CutOff func(records map[string][]byte)
 

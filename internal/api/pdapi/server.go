@@ -42,6 +42,8 @@ type Server struct {
 	Etcd   *Etcd
 	// Scheme is http or https.
 	Scheme string
+	// UnwrappedUses is what the frontends have told this member of PD's unwrapped client.
+	UnwrappedUses UnwrappedUses
 
 	*Steering
 	announcer announcer
@@ -144,6 +146,7 @@ func MembersOf(group member.Status, scheme string) *pdpb.GetMembersResponse {
 func (s *Server) GetClusterInfo(
 	ctx context.Context, _ *pdpb.GetClusterInfoRequest,
 ) (*pdpb.GetClusterInfoResponse, error) {
+	s.UnwrappedUses.hear(ctx)
 	sendRuling(ctx, s.Member.State())
 	return clusterInfo(s.Member.ClusterID()), nil
 }

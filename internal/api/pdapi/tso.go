@@ -325,7 +325,7 @@ func (t *tsoShortcut) begin(request []byte) bool {
 	if t.emptyRequest().Unmarshal(request) != nil || t.check(t.frontend.Cluster()) != nil {
 		return false
 	}
-	if guard := t.stream.guard; guard != nil && !guard.admits.Load() {
+	if guard := t.stream.guard; guard != nil && !guard.allowsShortcut() {
 		return false
 	}
 	t.stream.inFlight.Store(true)

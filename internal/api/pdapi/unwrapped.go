@@ -29,6 +29,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
@@ -53,12 +54,16 @@ var (
 		"no leader: no member has said yet whether PD's unwrapped client is admitted")
 )
 
-// mayBeUnwrapped says whether a call may come from PD's Go client without the wrapper. grpc-go puts
-// its own name after a program's.
-func mayBeUnwrapped(ctx context.Context) bool {
+// agentOf says what has made a call. grpc-go puts its own name after a program's.
+func agentOf(ctx context.Context) (isGo, isOurs bool) {
 	agent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " ")
 	program, _, isGo := strings.Cut(agent, "grpc-go")
-	isOurs := program == port.UserAgent+" "
+	return isGo, program == port.UserAgent+" "
+}
+
+// mayBeUnwrapped says whether a call may come from PD's Go client without the wrapper.
+func mayBeUnwrapped(ctx context.Context) bool {
+	isGo, isOurs := agentOf(ctx)
 	return isGo && !isOurs && metadata.ValueFromIncomingContext(ctx, markKey) == nil
 }
 
@@ -122,6 +127,10 @@ type UnwrappedGuard struct {
 
 	// admits says that there is a ruling, and that it does not refuse. Each request reads it.
 	admits atomic.Bool
+	// uses has the last request that was served. hasNoted says that it dates from this round of
+	// questions, so that other requests can take the shortcut, which notes nothing.
+	uses     UnwrappedUses
+	hasNoted atomic.Bool
 	// known is closed at the first ruling.
 	known chan struct{}
 
@@ -172,6 +181,7 @@ func (g *UnwrappedGuard) refresh() {
 	if !isDue {
 		return
 	}
+	g.hasNoted.Store(false)
 	if g.ownState != nil {
 		if own := rulingOf(g.ownState()); own.hasLog() {
 			g.note("", own)
@@ -181,15 +191,26 @@ func (g *UnwrappedGuard) refresh() {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), rulingTimeout)
 			defer cancel()
-			if r, ok := g.ask(ctx, addr); ok {
+			if r, ok := g.ask(g.uses.tell(ctx), addr); ok {
 				g.note(addr, r)
 			}
 		}()
 	}
 }
 
-// check says why a request on an unmarked stream is not served.
+// allowsShortcut says whether a request on an unmarked stream may be served without a check.
+func (g *UnwrappedGuard) allowsShortcut() bool { return g.admits.Load() && g.hasNoted.Load() }
+
+// check says why a request on an unmarked stream is not served, and notes one that is.
 func (g *UnwrappedGuard) check(ctx context.Context) error {
+	err := g.awaitAdmission(ctx)
+	if err == nil && !g.hasNoted.Swap(true) {
+		g.uses.note(trust.OwnerFrom(ctx).String(), 0)
+	}
+	return err
+}
+
+func (g *UnwrappedGuard) awaitAdmission(ctx context.Context) error {
 	select {
 	case <-g.known:
 	default:

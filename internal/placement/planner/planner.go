@@ -27,6 +27,9 @@ type Policy struct {
 	// are under way go on, and a successor adopts their learners. But it drops no extra voter,
 	// which a lowered rule could have left as well (journal/bugs/extra-voter-in-pause.md).
 	Paused bool `json:"paused"`
+	// ChoseUnwrappedPD says that an operator has set admit_unwrapped_pd to true by name, so that
+	// finalizing leaves it on. Release 0.2.0 drops this, and the operator is then asked again.
+	ChoseUnwrappedPD bool `json:"chose_unwrapped_pd,omitempty"`
 	// KeepsSurplus says that the rules may be out of date, so no range is cut down to its rule. It
 	// is not stored with them (placement/deletions.go).
 	KeepsSurplus bool `json:"-"`
