@@ -29,6 +29,7 @@ func (certCmd) Help() string {
     meridian cert ca
     meridian cert issue --role member --name a --host 10.0.0.1
     meridian cert issue --role admin --name ann
+    meridian cert issue --role observer --name prometheus
     meridian status --addr 10.0.0.1:2379 --certs certs/ann
 
 To renew, issue again into the same directory. A running process notices by itself.`
@@ -50,7 +51,7 @@ func (c certCACmd) Run() error {
 }
 
 type certIssueCmd struct {
-	Role trust.Role `required:"" enum:"member,relay,store,gateway,admin" placeholder:"ROLE" help:"One of ${enum}."`
+	Role trust.Role `required:"" enum:"member,relay,store,gateway,admin,observer" placeholder:"ROLE" help:"One of ${enum}. Give Prometheus and browsers an observer's, since a gateway's can write."`
 	Name string     `required:"" placeholder:"NAME" help:"Who holds it. Give each storage node a name of its own."`
 	Host []string   `placeholder:"HOST" help:"Names and IP addresses at which others reach this member, relay or storage node."`
 	Days int        `default:"365" help:"How long it is valid."`

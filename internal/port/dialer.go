@@ -48,7 +48,7 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	switch d.Identity.Self().Role {
 	case trust.Member:
 		config.NextProtos = []string{"http/1.1", memberHint}
-	case trust.Relay, trust.Store, trust.Admin:
+	case trust.Relay, trust.Store, trust.Admin, trust.Observer:
 		config.NextProtos = []string{"http/1.1", staffHint}
 	}
 	conn = &tracked{conn, d.Identity}

@@ -11,7 +11,7 @@
 // A certificate carries a role (package trust). One table says which roles may call each gRPC
 // method (rights.go), and is consulted before a request is read. A member that passes a call on to
 // the leader names the original caller, so that the call does not gain a member's rights
-// (behalf.go).
+// (behalf.go). An observer is kept from all but a list of reads (observer.go).
 //
 // # One caller cannot exhaust the process
 //

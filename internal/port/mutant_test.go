@@ -49,6 +49,12 @@ func TestAServerWithoutOneOfItsGuardsIsCaught(t *testing.T) {
 	caught("TestAnAdminsGRPCCall", "the log had only", "servers.go", ", auditActions)", ")")
 	caught("TestNoServerActs", "status 200", "servers.go",
 		"checkingOrigins(handler, refuseAllPages)", "handler")
+	caught("TestObserversAre", "/new is answered wrongly", "servers.go",
+		"confiningObservers(handler)", "handler")
+	caught("TestObserversAre", "ours is answered wrongly", "port.go",
+		"trust.Observer && !l.replay", "trust.Observer && false")
+	caught("TestObserversAre", "Tso is answered wrongly", "rights.go",
+		`Tso":            readers`, `Tso": trust.Roles`)
 	caught("TestGatewaysCannotTake", "the connections are", "conns.go",
 		"spared = append(spared, role)", "")
 }

@@ -64,9 +64,13 @@ func checkingOrigins(handler http.Handler, check func(*http.Request) error) http
 			handler.ServeHTTP(w, r)
 			return
 		}
-		HTTPActionOf(r).Denied(err)
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusForbidden)
-		json.NewEncoder(w).Encode(map[string]string{"error": err.Error()})
+		forbid(w, r, err)
 	})
+}
+
+func forbid(w http.ResponseWriter, r *http.Request, why error) {
+	HTTPActionOf(r).Denied(why)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusForbidden)
+	json.NewEncoder(w).Encode(map[string]string{"error": why.Error()})
 }

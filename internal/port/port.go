@@ -200,6 +200,10 @@ func (p *Port) setUp(tcp *accountedConn) error {
 			"check the address, that both ends use TLS or neither, "+
 			"and that the caller is not a newer version", prefix))
 	}
+	// Only gRPC and HTTP have their first bytes replayed, and those two judge each call.
+	if caller := trust.CallerOf(conn); caller.Role == trust.Observer && !l.replay {
+		return rejectWith(conn, "403 Forbidden", errOnlyObserves(caller).Error())
+	}
 	if l.replay {
 		conn = &replayed{conn, prefix}
 	}

@@ -24,6 +24,8 @@ const (
 	Store   Role = "store"
 	Gateway Role = "gateway"
 	Admin   Role = "admin"
+	// Observer is for monitoring. Package port lets it reach only a short list of reads.
+	Observer Role = "observer"
 
 	// nobody is the role of a certificate without a role or a name, so that it is never mistaken
 	// for plaintext.
@@ -31,7 +33,7 @@ const (
 )
 
 // Roles lists every role.
-var Roles = []Role{Member, Relay, Store, Gateway, Admin}
+var Roles = []Role{Member, Relay, Store, Gateway, Admin, Observer}
 
 // Listens says whether holders of the role accept connections, and so need host names in their
 // certificates.

@@ -503,6 +503,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [cert-issue-overwrites-other-role](cert-issue-overwrites-other-role.md): `cert issue` destroyed another role's key without asking.
 - [cert-issue-race](cert-issue-race.md): two runs of `cert issue` left a key and a certificate that did not match.
 - [command-reaches-only-revoked-member](command-reaches-only-revoked-member.md): a command that heard no honest member believed a revoked one.
+- [monitoring-can-write](monitoring-can-write.md): the manual gave Prometheus and browsers a certificate that can overwrite any key.
 - [revoked-admin-recovers-stale-member](revoked-admin-recovers-stale-member.md): a member that missed an admin's revocation carries out that admin's `recover`.
 - [disk-backup-has-secret](disk-backup-has-secret.md): `backup --data` wrote the members' secret for proofs into the backup.
 - [expired-connection](expired-connection.md): an open connection outlasts its certificate's expiry.

@@ -182,6 +182,8 @@ func testGRPCRights(s secured) {
 		trust.Member:  reading,
 		trust.Gateway: reading + `|Tikv/`,
 		trust.Store:   reading + `|PD/(` + reports + `)$`,
+
+		trust.Observer: `^$`,
 	}
 	catalogue := grpc.NewServer()
 	pdpb.RegisterPDServer(catalogue, new(pdpb.UnimplementedPDServer))
@@ -252,6 +254,9 @@ func (s secured) linkAs(role trust.Role, name string) bool {
 
 func testMagicRights(s secured) {
 	for _, role := range trust.Roles {
+		if role == trust.Observer {
+			continue // The port refuses it before any protocol: see TestAnObserverOnlyObserves.
+		}
 		dialer := s.as(role, s.Stores[0].Name)
 		refused := strings.Contains(s.opening(dialer, s.leader, member.PeerMagic),
 			"may not join Raft")

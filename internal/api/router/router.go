@@ -17,9 +17,10 @@ import (
 )
 
 // The sets of roles that routes are opened to. Without TLS, every caller has every role.
+// An observer reaches only those routes that package port lists too.
 var (
 	Everyone = trust.Roles
-	Readers  = []trust.Role{trust.Admin, trust.Gateway, trust.Store, trust.Member}
+	Readers  = []trust.Role{trust.Admin, trust.Gateway, trust.Store, trust.Member, trust.Observer}
 	Admins   = []trust.Role{trust.Admin}
 )
 
