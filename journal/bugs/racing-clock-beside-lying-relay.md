@@ -1,6 +1,6 @@
 # racing-clock-beside-lying-relay: a gateway accepted a proof that a racing clock and a late poll had made
 
-**Status:** fixed in the client, so each gateway must be upgraded.
+**Status:** fixed. The fix is in the client, so each gateway must be upgraded.
 
 **Found by** the model that fixed [the same fault for frontends](racing-clock-beside-late-messages.md). It was shown only in the simulator, with the gateway's comparison of clocks in place of a whole proof.
 
