@@ -109,6 +109,7 @@ var rules = map[string]func([]source) []string{
 	"one package dials":         onePackageDials,
 }
 
+//suite:smoke
 func TestTheRepositoryKeepsTheRules(t *testing.T) {
 	sources := read(t, os.DirFS("../.."))
 	if len(sources) == 0 {

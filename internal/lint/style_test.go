@@ -75,6 +75,7 @@ var (
 	}
 )
 
+//suite:smoke
 func TestTheCodeKeepsTheStyle(t *testing.T) {
 	files := readGoFiles(t, os.DirFS("../.."))
 	if *styleDirs != "" {

@@ -156,13 +156,13 @@ func Binary(t testing.TB) string {
 // Program is the path of meridian, meridian-store or meridian-lab, built from this checkout.
 func Program(t testing.TB, name string) string {
 	t.Helper()
-	dir, err := buildOnce()
+	dir, err := Programs()
 	Must(t, err)
 	return filepath.Join(dir, name)
 }
 
-// buildOnce builds the programs, and returns their directory.
-var buildOnce = sync.OnceValues(func() (string, error) {
+// Programs builds the programs once, and returns their directory.
+var Programs = sync.OnceValues(func() (string, error) {
 	return Built("programs", func(dir string) error { return build(dir+"/", "./cmd/...") })
 })
 

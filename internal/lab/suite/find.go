@@ -26,7 +26,9 @@ type test struct {
 	declaresMutants bool
 	// sharesMutants says that its mutants can be in one build with those of other such tests.
 	sharesMutants bool
-	mark          mark
+	// isSeeded says that it needs the seeded runtime, and so a second build of every dependency.
+	isSeeded bool
+	mark     mark
 }
 
 func (t test) String() string { return t.dir + "/" + t.name }
@@ -72,6 +74,8 @@ var kindOfCall = map[string]kind{
 
 // listingCalls are those that print their mutant when a peer asks which mutants to build.
 var listingCalls = []string{"mutant.Caught", "mutant.EachCaught", "CaughtBy", "mutant.Binary"}
+
+var seededCalls = []string{"seeded.Build", "seeded.Replayed"}
 
 // simulatorsDir holds only tests of the kind simulator.
 const simulatorsDir = "internal/lab/sim/"
@@ -170,12 +174,14 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 		if strings.HasPrefix(dir, simulatorsDir) {
 			t.kind = simulator
 		}
+		t.isSeeded = dir == simulatorsDir+"seeded"
 		for call := range calls.reachedFrom(t.name) {
 			t.kind = max(t.kind, kindOfCall[call])
 			if kindOfCall[call] == mutants || call == "mutant.Binary" {
 				t.declaresMutants = true
 			}
 			t.sharesMutants = t.sharesMutants || slices.Contains(listingCalls, call)
+			t.isSeeded = t.isSeeded || slices.Contains(seededCalls, call)
 		}
 	}
 	return tests, nil

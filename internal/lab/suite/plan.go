@@ -18,7 +18,7 @@ const (
 // A test that was recorded to take longer than either of these belongs to faults. They are what
 // lets the quick target end within 10 minutes on two cores: see journal/ci-in-twelve-minutes.md.
 const (
-	maxQuickCPU  = 3 * time.Second
+	maxQuickCPU  = time.Second
 	maxQuickWall = 10 * time.Second
 )
 
@@ -26,7 +26,7 @@ func (t test) target(took timing) target {
 	switch {
 	case t.mark == smoke:
 		return quick
-	case t.mark != "" || t.declaresMutants || t.kind >= processes:
+	case t.mark != "" || t.declaresMutants || t.isSeeded || t.kind >= processes:
 		return faults
 	case took.cpu > maxQuickCPU || took.wall > maxQuickWall:
 		return faults

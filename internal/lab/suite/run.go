@@ -60,39 +60,84 @@ func (r *runner) binary(dir string) string { return filepath.Join(r.dir, "tests"
 
 // build compiles the tests of every package that has a job.
 func (r *runner) build(ctx context.Context, jobs []job) error {
-	goIn := func(dir string, args ...string) error {
-		cmd := exec.CommandContext(ctx, "go", args...)
-		cmd.Dir = dir
-		cmd.Env = append(cmd.Environ(), "GOFLAGS="+r.goFlags+" '-toolexec="+fewCollections+"'")
-		// A module that users import is tested with the versions that its own go.mod requires.
-		top, _, _ := strings.Cut(dir, "/")
-		if top == "client" || top == "nodekit" || top == "stockclient" {
-			cmd.Env = append(cmd.Env, "GOWORK=off")
+	dirsIn := map[string][]string{}
+	for _, j := range jobs {
+		module, _, _ := strings.Cut(j.dir, "/")
+		if !slices.Contains(publicModules, module) {
+			module = "."
 		}
-		if output, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("building in %s: %w\n%s", dir, err, output)
+		if !slices.Contains(dirsIn[module], j.dir) {
+			dirsIn[module] = append(dirsIn[module], j.dir)
+		}
+	}
+	inTurn := func(modules ...string) error {
+		for _, module := range modules {
+			for dirs := dirsIn[module]; len(dirs) > 0; {
+				var together []string
+				together, dirs = splitOffNamesakes(dirs)
+				if err := r.buildTogether(ctx, module, together); err != nil {
+					return err
+				}
+			}
 		}
 		return nil
 	}
-	race := fmt.Sprint("-race=", r.detectsRaces)
-	// With an empty cache, the commands below would each compile the same dependencies. This
-	// compiles them as go build does, but links no program.
-	if err := goIn(".", "list", "-export", race, "./..."); err != nil {
-		return err
-	}
+	// Two go commands at once would each compile whatever they both lack. The public modules have
+	// many dependencies in common, but few at the root's versions.
 	var builds errgroup.Group
-	builds.SetLimit(r.cores)
-	isBuilt := map[string]bool{}
-	for _, j := range jobs {
-		if !isBuilt[j.dir] {
-			isBuilt[j.dir] = true
-			builds.Go(func() error {
-				return goIn(j.dir,
-					"test", "-c", race, "-vet=off", "-ldflags=-w", "-o", r.binary(j.dir))
-			})
+	builds.Go(func() error { return inTurn(".") })
+	builds.Go(func() error { return inTurn(publicModules...) })
+	return builds.Wait()
+}
+
+// publicModules are those that users import. Each is tested with the versions that its own go.mod
+// requires.
+var publicModules = []string{"client", "nodekit", "stockclient"}
+
+// splitOffNamesakes sets aside each directory whose last element an earlier one has. The go command
+// names test binaries by that element.
+func splitOffNamesakes(dirs []string) (distinct, namesakes []string) {
+	isTaken := map[string]bool{}
+	for _, dir := range dirs {
+		if name := filepath.Base(dir); isTaken[name] {
+			namesakes = append(namesakes, dir)
+		} else {
+			isTaken[name] = true
+			distinct = append(distinct, dir)
 		}
 	}
-	return builds.Wait()
+	return distinct, namesakes
+}
+
+// buildTogether uses one go command, since each takes a second merely to find the packages.
+func (r *runner) buildTogether(ctx context.Context, module string, dirs []string) error {
+	out := filepath.Join(r.dir, "linked", module)
+	cmd := exec.CommandContext(ctx, "go", "test", "-c", fmt.Sprint("-race=", r.detectsRaces),
+		"-vet=off", "-ldflags=-w", "-toolexec="+fewCollections, "-o", out+"/")
+	cmd.Dir = module
+	if module != "." {
+		cmd.Env = append(cmd.Environ(), "GOWORK=off")
+	}
+	for _, dir := range dirs {
+		absolute, err := filepath.Abs(dir)
+		if err != nil {
+			return err
+		}
+		cmd.Args = append(cmd.Args, absolute)
+	}
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("building the tests: %w\n%s", err, output)
+	}
+	for _, dir := range dirs {
+		if err := os.MkdirAll(filepath.Dir(r.binary(dir)), 0o700); err != nil {
+			return err
+		}
+		built := filepath.Join(out, filepath.Base(dir)+".test")
+		if err := os.Rename(built, r.binary(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *runner) run(ctx context.Context, j job) {

@@ -52,8 +52,8 @@ func (took timings) updated(tests []test, outcomes []outcome) timings {
 	kept := timings{}
 	for _, t := range tests {
 		timing, isKnown := measured[t.String()]
-		isShort := timing.wall < worthKeeping && (t.kind == unit || t.kind == simulator)
-		if isKnown && !isShort {
+		isShort := timing.wall < worthKeeping && timing.cpu.Round(time.Second) <= maxQuickCPU
+		if isKnown && (!isShort || (t.kind != unit && t.kind != simulator)) {
 			kept[t.String()] = timing
 		}
 	}

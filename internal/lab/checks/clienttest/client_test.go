@@ -23,15 +23,16 @@ import (
 var members []string
 
 func TestMain(m *testing.M) {
+	programs, err := labtest.Programs()
+	if err != nil {
+		log.Fatal(err)
+	}
 	dir, err := os.MkdirTemp("", "meridian-client")
-	binary := filepath.Join(dir, "meridian")
-	if err == nil {
-		err = labtest.Build(binary)
+	if err != nil {
+		log.Fatal(err)
 	}
-	var c *cluster.Cluster
-	if err == nil {
-		c, err = cluster.Start(context.Background(), cluster.Config{Dir: dir, Binary: binary})
-	}
+	binary := filepath.Join(programs, "meridian-lab")
+	c, err := cluster.Start(context.Background(), cluster.Config{Dir: dir, Binary: binary})
 	if err != nil {
 		log.Fatal(err)
 	}
