@@ -71,14 +71,18 @@ func rebuildTwice(l *lab) {
 	l.insist("backup %s", backup)
 	line := "range recover --yes --json --accept-total-loss " +
 		fmt.Sprint(l.nodeID(l.stores[0]), l.nodeID(l.stores[1]), l.nodeID(l.stores[2]))
+	var diskLost string
 	for _, isRestored := range []bool{false, true} {
 		if isRestored {
+			for _, m := range l.stores {
+				diskLost += fmt.Sprint(" --disk-lost ", l.nodeID(m))
+			}
 			each(l.members, (*machine).powerOff)
 		}
 		l.replaceAllStores()
 		died := l.now()
 		if isRestored {
-			l.restoreFrom(backup)
+			l.restoreFrom(backup + diskLost)
 		}
 		l.hold(11*second, "every replica is lost", keysDown)
 		givenUp := l.now()
@@ -227,7 +231,7 @@ func recoverWithOldRoutes(l *lab) {
 	members[0].start()
 	time.Sleep(2 * second)
 	l.noteRecovery()
-	l.insistNaming("recover --yes --addr " + members[0].addr())
+	l.insistNaming("recover --yes --addr " + members[0].addr() + ignoring(l.stores))
 	l.hold(5*second, "no range has reported since the recovery")
 	each(l.stores, (*machine).resume)
 	each(members[1:], (*machine).start)

@@ -96,7 +96,7 @@ func returnUnnamedNodes(l *lab) {
 	each(newer, (*machine).excuse)
 	each(newer, (*machine).kill)
 	died := l.now()
-	l.restoreFrom(backup)
+	l.restoreFrom(backup + ignoring(newer))
 	givenUp := l.now()
 	listed := l.listSpans(2*stuckAfter, "range recover --yes --json --accept-total-loss")
 	l.admit(loss{Spans: listed, To: died, GivenUp: givenUp})

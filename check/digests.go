@@ -72,7 +72,7 @@ func (l *lab) recoverOnlyFrom(survivor *machine) {
 	each(without(l.members, survivor), (*machine).wipe)
 	survivor.start()
 	l.noteRecovery()
-	l.insist("recover --yes --addr %s", survivor.addr())
+	l.insistNaming("recover --yes --addr " + survivor.addr())
 }
 
 // recoverBesideDeposedNode has the recovered member hear first from a node that was frozen as the

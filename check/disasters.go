@@ -129,7 +129,7 @@ func removeUnrouted(l *lab) {
 	l.awaitWrites()
 	each(away, (*machine).powerOff)
 	stores[0].start()
-	l.restoreFrom(backup)
+	l.restoreFrom(backup + ignoring(away))
 	// A refusal is right too, but one for a node that may have been heard lately would pass.
 	for end := l.now() + 20*second; l.now() < end && !l.operate(20*second, "%s --yes", line); {
 		time.Sleep(2 * second)
@@ -172,7 +172,8 @@ func rebuildWithOldRoutes(l *lab) {
 	left.start()
 	time.Sleep(2 * second)
 	l.noteRecovery()
-	l.insistNaming("recover --yes --addr " + members[0].addr())
+	diskLost := " --disk-lost " + strings.ReplaceAll(ids, " ", ",")
+	l.insistNaming("recover --yes --addr " + members[0].addr() + diskLost)
 	each(members[1:], (*machine).start)
 	line := "range recover --yes --json " + ids
 	l.await(line, func() string {

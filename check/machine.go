@@ -211,6 +211,12 @@ func (m *machine) exit() <-chan struct{} {
 	return m.exited
 }
 
+func (m *machine) isWanted() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.wanted
+}
+
 func (m *machine) kill() { m.end(syscall.SIGKILL) }
 
 func (m *machine) stop() { m.end(syscall.SIGTERM) }

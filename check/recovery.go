@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -15,22 +16,34 @@ func (l *lab) noteRecovery() {
 }
 
 // recoverFrom interrupts `recover`, runs it on all survivors at once, and repeats it if need be.
-// It names no machine as switched off, which the roll must make needless while its keepers run.
+// It names only the members that are down, and only if the survivors are not most of the group.
+// The roll must make all else needless while its keepers run.
 func (l *lab) recoverFrom(survivors []*machine) {
+	line := "recover --yes"
+	lost := slices.DeleteFunc(without(l.members, survivors...), (*machine).isWanted)
+	if 2*len(lost) >= len(l.members) {
+		line += " --switched-off " + namesOf(lost)
+	}
 	if l.rand.IntN(2) == 0 {
 		l.noteRecovery()
-		l.atOnce(survivors[:1], l.between(30*time.Millisecond, 2*second), "recover --yes")
+		l.atOnce(survivors[:1], l.between(30*time.Millisecond, 2*second), line)
 	}
 	l.noteRecovery()
-	l.atOnce(survivors, stuckAfter, "recover --yes")
+	l.atOnce(survivors, stuckAfter, line)
 	l.await("recovering", func() string {
 		if l.operate(10*second, "timestamp") {
 			return ""
 		}
 		l.noteRecovery()
-		l.atOnce(survivors[:1], stuckAfter, "recover --yes")
+		l.atOnce(survivors[:1], stuckAfter, line)
 		return "there are no timestamps"
 	})
+}
+
+func namesOf(machines []*machine) string {
+	var names []string
+	each(machines, func(m *machine) { names = append(names, m.name) })
+	return strings.Join(names, ",")
 }
 
 // recoverOnBoth follows a power cut, from which the leader returns only after the recovery.
@@ -156,8 +169,21 @@ func recoverAndReturn(l *lab) {
 
 var switchedOffFlag = regexp.MustCompile(`--switched-off[ =]([a-z0-9]+(?:,[a-z0-9]+)*)`)
 
-// naming returns a command line with the machines that its refusal asks to have switched off.
+// ignoring has a recovery do without storage nodes that are most keepers, and that will return.
+func ignoring(nodes []*machine) (flags string) {
+	each(nodes, func(m *machine) { flags += " --ignore-store " + m.addr() })
+	return flags
+}
+
+// offByNow tells a recovery the true time. The operator's skew is that of their machine alone.
+func offByNow() string { return " --off-by " + time.Now().Format(time.RFC3339) }
+
+// naming returns a command line with the machines that its refusal asks to have switched off, and
+// with the time if it asks for that.
 func naming(line, refusal string) string {
+	if strings.Contains(refusal, "--off-by") {
+		line += offByNow()
+	}
 	asked := switchedOffFlag.FindAllStringSubmatch(refusal, -1)
 	if len(asked) == 0 {
 		return line
@@ -181,8 +207,6 @@ func (l *lab) insistNaming(bare string) {
 
 // restoreLine is the command that restores a backup for m, after the loss of all members.
 func (l *lab) restoreLine(backup string, m *machine, dir string) string {
-	var names []string
-	each(l.members, func(m *machine) { names = append(names, m.name) })
 	return fmt.Sprintf("restore %s --yes --name %s --data %s --switched-off %s",
-		backup, m.name, dir, strings.Join(names, ","))
+		backup, m.name, dir, namesOf(l.members))
 }

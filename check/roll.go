@@ -59,14 +59,15 @@ func recoverAnHourSlow(l *lab) {
 	members[0].start()
 	l.hold(3*second, "a majority is lost", noMajority)
 	l.noteRecovery()
-	l.insistNaming("recover --yes --addr " + members[0].addr()) // A lone disk could be a copy.
+	l.insistNaming("recover --yes --addr " + members[0].addr())
 	each(members[1:], (*machine).start)
 	l.settle()
 	l.hold(10*second, "the recovered group has only slow clocks", reachable, keysServed)
 }
 
 // recoverBesideCutOffMajority takes two members for lost, which reach each other and the clients.
-// The operator works on the third's machine, and names nobody. All clocks are slow.
+// The operator works on the third's machine, and names the two without making sure. The roll must
+// stop them all the same. All clocks are slow.
 func recoverBesideCutOffMajority(l *lab) {
 	members := l.leaderFirst()
 	survivor := members[2]
@@ -75,8 +76,8 @@ func recoverBesideCutOffMajority(l *lab) {
 	l.isolate(members[:2]...)
 	l.hold(3*second, "a majority reaches only the clients")
 	l.noteRecovery()
-	line := fmt.Sprintf("--net=/run/netns/%s %s recover --yes --addr %s",
-		survivor, l.binary, survivor.addr())
+	line := fmt.Sprintf("--net=/run/netns/%s %s recover --yes --addr %s --switched-off %s",
+		survivor, l.binary, survivor.addr(), namesOf(members[:2]))
 	l.await("recovering", func() string {
 		_, stderr, code := l.commandOf("nsenter", stuckAfter, line)
 		l.fault("recover on %s: exit %d: %.600q", survivor, code, stderr)

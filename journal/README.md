@@ -82,6 +82,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
 | [notaries](notaries.md) | How a storage node is kept to one history without its peers, and what that costs a write. |
 | [roll](roll.md) | What storage nodes keep so that no recovery rests on a clock, or forgets a rebuild. |
+| [asking-the-operator](asking-the-operator.md) | One rule for when a recovery goes on unasked, and what it asks otherwise. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
 | [four-quorums](four-quorums.md) | How members, replicas, keepers and notaries are judged together, and placed to outlast the same racks and zones. |

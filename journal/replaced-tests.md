@@ -1456,3 +1456,23 @@ The three tests in `internal/store/newstream_test.go` reach the reporter through
 Tests and `check` now give `--lone-member` to commands that call a group of one under TLS, as the manual tells its operator to. Their assertions are the same.
 `TestAnOperatorsCommandDoesNotGoToARevokedMember` is stricter: it excused a command that had heard no honest member for 2 s. Its mutant now drops the survey's verdict, where it skipped the survey.
 `TestEachRoleIsHeldToItsRights` leaves the new role `observer` out of its part on Meridian's own protocols, which `TestAnObserverOnlyObserves` covers.
+
+
+## The one rule for recoveries
+
+[A recovery now asks](asking-the-operator.md) where it went on, so these tests changed. The model that wrote the rule made the changes, and nobody else has checked them yet.
+
+| test | what changed | as strict? |
+|---|---|---|
+| `labtest.RunNaming`, torture, `check`, the simulator's operator, and tests that gave their own flags | They state the true time when asked, and use the member's own certificate. Nodes that never return are named in `--disk-lost`. | Yes. |
+| The simulator's replaced majorities and roll storms, `TestAnOldMajorityCannotServeAgainByRemovingTheKeepers`, `roll-majority` in `check` | The operator falsely names a majority that is only cut off, where no name was needed. The storm with copies names nobody. | Yes. The roll alone must still stop it. The storm with copies no longer recovers from a minority. |
+| The three tests in `second_recovery_test.go`, `TestBesideNamedKeepersTheClocksHaveAMargin` | The operator's clock is as slow as the others. Silent keepers are given up. | Yes, and their mutants are still caught. |
+| `TestBesideNamedKeepersThoseThatRanOnHaveKeptTheTime`, `TestBesideNamedKeepersThoseWithAnOlderRollHaveKeptTheTimeToo` | Merged into `TestBesideNamedKeepersThatRanOnSlowClocksKeepTheOrder`. Their two mutants went with `keptMillis`. | Yes, with the time stated. |
+| `TestARestoreBesideOnlyTheKeepersThatAnotherNamedProtectsAHold` | The first restore is refused until enough keepers are started. It has 13 splits, where it had 3. | Yes. |
+| `TestNamedKeepersThatHaveRunSinceMisleadNoRestore`, `TestNamedKeepersMisleadNoRestoreOfALaterBackup`, `TestAPlanWarnsIfTheNextCouldHearOnlyTheKeepersThatItNames` | Deleted, with the warning and its remedies. | The row above covers the scene. |
+| `TestClocksThatAreBehindTheBackupBoundNothing`, `TestClocksThatAreBehindAStoredWriteBoundNothing`, `TestARestoreThatBelievesSlowClocksIsCaught`, `TestBesideANamedKeeperTheFloorNeedsTheClocks` | Replaced by `TestAStatedTimeMustFitTheEvidence`, `TestWithoutARollNoClockOrReadingSparesTheTime`, `TestBesideANamedKeeperTheFloorNeedsTheTime` and their mutants. | Stricter: no clock suffices. |
+| `TestANamedKeeperDoesNotShowThatTheOldGroupStops` | Two members survive, since one alone is now always asked. | Yes. It would otherwise miss its mutant. |
+| The three tests in `safety/slow_clocks_test.go` | They demand the refusals that they only allowed. The first has no roll now, and `TestTheRollLetsARestoreGoOnWhileTheClocksAreBehindItsBackup` is its old scene. | Stricter. |
+| `TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff`, `TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk` | The restore must be refused, and goes on once some of those nodes are started. | For the data, yes. The second no longer checks which command `status` prints. |
+| `TestASuspendedPairWaitsForItsWitnessAfterARestore`, `TestADrainedNodeStillExposesAnOldDiskAfterARestore`, `TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore` | They run at format level 1. With a roll, their restore is now refused. | The same steps and assertions, but **no longer at level 2.** |
+| Tests and scenarios in which half of the keepers are away and return, such as `TestRemovedMajorityIsTakenBackAfterARestore`, `TestNodeRemoveSparesTheMajorityOfARangeThatHasNoRoute`, `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and `TestPDsHTTPAPIGivesNoRouteFromBeforeARecovery` | They pass `--ignore-store` for those nodes, which is the one way left to reach their scenes. | The assertions are the same. No range waits for an ignored node as a witness. |

@@ -24,7 +24,7 @@ byte gone, off;
 bit hasOldMember, hasOldKeeper;
 
 hidden byte n, mayRun, answered, survivors, newest, unheard, knowing;
-bit nothingIsMissed = true, someWitnessKnows = true;
+bit nothingIsMissed = true, someWitnessKnows = true, oldGroupCannotReturn = true;
 
 #define LATEST r[published]
 #define HALF(list) ((COUNT(list) + 1) / 2)
@@ -37,6 +37,13 @@ bit nothingIsMissed = true, someWitnessKnows = true;
 	((COUNTED(v, list) & (set)) == 0 || COUNT(COUNTED(v, list) & ~(set)) > MAY_BE_SILENT(list))
 #define SUFFICE(v, list, set) (COUNT(COUNTED(v, list) & ~(set)) <= MAY_BE_SILENT(list) && \
 	(COUNTED(v, list) == 0 || !SETTLES(v, list, ALL & ~(set))))
+#define SERVE_AFTER_RESTART(v, list, set) \
+	(SETTLES(v, list, set) && !SETTLES(v, list, ALL & ~(set)))
+#ifdef OLD_NAMES_SUFFICE
+#define HEARS_MOST(v, list, set) true
+#else
+#define HEARS_MOST(v, list, set) (COUNTED(v, list) == 0 || !SETTLES(v, list, ALL & ~(set)))
+#endif
 #define SHOW(v, list, set) IS_MAJORITY(COUNTED(v, set), list)
 
 /* The roll is committed on two members, and the other is called laggard. */
@@ -77,7 +84,13 @@ inline tryRecovery() {
 			(hasOldKeeper && gone != 0 && (COUNT(survivors) < 2 || hasOldMember)))
 	:: else -> /* The operator names the silent keepers. Ranges wait, and the roll is not trusted. */
 		REQUIRE(someWitnessKnows, newest >= settled || hasOldKeeper || (unheard & knowing) != 0)
-	fi
+	fi;
+	/* The silent keepers store no promise, and return with the old members. Unless their disks are
+	   given up, `recover` goes on only if it hears most keepers. An old disk, or a keeper that was
+	   removed and still runs, can defeat that, so it also asks that the old members be emptied. */
+	WHEN(BOTH(newest, HEARS_MOST, answered) && (answered & gone) == 0 && !hasOldKeeper)
+		REQUIRE(oldGroupCannotReturn, !BOTH(published, SERVE_AFTER_RESTART, ALL & ~answered & ~off))
+	END
 }
 
 #ifdef NO_WAIT_FOR_MEMBERS

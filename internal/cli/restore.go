@@ -86,9 +86,6 @@ func (c restoreCmd) run(ctx context.Context, m *machine.Machine) error {
 			return recovery.Plan{}, cmdline.BadInput(err)
 		}
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
-		if err == nil && !c.AcceptSlowClocks {
-			err = answers.CheckClocks(plan)
-		}
 		if err != nil {
 			return plan, cmdline.Refused(err)
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -44,6 +45,7 @@ func TestARestoreRefusesARunningMembersDirectoryBeforeItActs(t *testing.T) {
 	command := restoreCmd{File: filepath.Join(t.TempDir(), "backup"), Name: "a", Data: t.TempDir()}
 	command.Yes = true
 	command.SwitchedOff = []string{"a"}
+	command.OffBy = offByFlag(time.Now().UnixMilli())
 	backup := recovery.EncodeBackup(leadership.State{Cluster: 7, Generation: 1, Members: members})
 	labtest.Must(t, os.WriteFile(command.File, backup, 0o600))
 	running, err := member.LockEmpty(machine.Real(), command.Data, "a")

@@ -5,13 +5,12 @@
 // and its IDs would repeat timestamps and IDs. So a recovery first makes a [Survey]: it asks every
 // member and storage node that it can find for the highest timestamp, ID and generation that it
 // knows, and for its wall clock. From those it makes a [Plan], with floors that the new generation
-// starts above. The roll (roll.go) bounds them whatever the clocks say, and switchedoff.go refuses
-// what only an operator can know. Without a roll, timestamps that only read-only transactions used
-// are stored nowhere, so their bound comes from the wall clocks, and the plan says so.
+// starts above. The roll (roll.go) bounds them whatever the clocks say, and facts.go asks for what
+// only an operator can know.
 //
 // promise.go keeps two recoveries that run at once from both succeeding. nodes.go and revoked.go
-// bound the harm of a storage node that lies. banned.go, lone.go and slowclocks.go serve only a
-// plan that has no roll to go by. docs/recovery.md is the operator's guide.
+// bound the harm of a storage node that lies. banned.go, lone.go and offby.go serve only a plan
+// that may lack the latest roll. docs/recovery.md is the operator's guide.
 package recovery
 
 import (

@@ -55,7 +55,7 @@ func (s Survey) keepBans(p *Plan) error {
 		names = append(names, fmt.Sprint(id))
 	}
 	if len(doubted) > 0 {
-		return fmt.Errorf("only one certificate says that `meridian range recover` gave up the "+
+		p.missing.ask("Only one certificate says that `meridian range recover` gave up the "+
 			"nodes %s: start another node that took part, or, only if you know that it did, "+
 			"confirm them with --given-up%s",
 			list(doubted), s.ifItLies(slices.Collect(maps.Keys(claimants))...))

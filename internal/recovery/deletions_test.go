@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -64,7 +65,7 @@ func TestARestoreHoldsDeletionsIfTheKeepersCannotTell(t *testing.T) {
 		k.Nodes[addr] = nil
 		delete(k.Holders, addr)
 	}
-	k.SwitchedOff = append([]string{"2", "3"}, k.SwitchedOff...)
+	k.DiskLost = []rangemap.NodeID{2, 3}
 	if p, err := k.Restoration(backup, members, now); err != nil || !p.HoldsDeletions {
 		t.Errorf("one keeper of three has vouched for the backup (%v)", err)
 	}

@@ -39,7 +39,7 @@ func TestKeepersWhoseDisksAreKnownToBeOldCannotHideARoll(t *testing.T) {
 	}
 	k.Nodes["2"].Kept.HasOldDisk = true
 	_, err := k.Restoration(backup, members, now)
-	if _, isAsked := errors.AsType[*MayStillRunError](err); !isAsked {
+	if _, isAsked := errors.AsType[*MissingFactsError](err); !isAsked {
 		t.Errorf("two old disks of three vouch for the roll: %v", err)
 	}
 }

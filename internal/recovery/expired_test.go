@@ -58,7 +58,7 @@ func TestOneNameCannotForgeARollWithAnExpiredKey(t *testing.T) {
 		k.give(t, "3", k.authority.Identity(trust.Member, "discarded"), forged)
 		time.Sleep(untilExpiry)
 		_, err := k.Restoration(backup, members, now)
-		_, isRefused := errors.AsType[*MayStillRunError](err)
+		_, isRefused := errors.AsType[*MissingFactsError](err)
 		if !isRefused || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("the thief passes for a keeper: %v", err)
 		}
@@ -144,7 +144,7 @@ func TestKeepersThatWentDownOneByOneBearOutTheLoggedRoll(t *testing.T) {
 			}
 			time.Sleep(untilExpiry)
 			p, err := k.Restoration(saved, members, now)
-			_, isRefused := errors.AsType[*MayStillRunError](err)
+			_, isRefused := errors.AsType[*MissingFactsError](err)
 			if p.IsBounded != c.isBounded || isRefused == c.isBounded {
 				t.Errorf("with %s, it is %v that time is bounded (%v)", c.name, p.IsBounded, err)
 			}
@@ -219,7 +219,7 @@ func TestAnExpiredRollOfAnEarlierGenerationIsNotPassedOver(t *testing.T) {
 		}
 		time.Sleep(untilExpiry)
 		_, err := k.Restoration(backup, members, now)
-		if _, isRefused := errors.AsType[*MayStillRunError](err); !isRefused {
+		if _, isRefused := errors.AsType[*MissingFactsError](err); !isRefused {
 			t.Errorf("no leader would read the revocations of that roll: %v", err)
 		}
 	})

@@ -14,6 +14,7 @@ func TestOneStorageNodeAloneCannotMoveTimeFarAhead(t *testing.T) {
 	}
 	// The same write on a second replica is evidence, and P1 needs a floor above it.
 	seconded := nodes(node(now, now), node(now, ahead), node(now, ahead-1000))
+	seconded.OffByMillis = ahead
 	p, err = seconded.Restoration(backup, members, now)
 	if err != nil || p.Timestamp.Millis() <= ahead {
 		t.Errorf("the floor is %d ms below a stored write (%v)", ahead-p.Timestamp.Millis(), err)

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/roll"
@@ -51,17 +50,19 @@ func TestANamedKeeperMayHideALaterRoll(t *testing.T) {
 	}
 }
 
-func TestBesideANamedKeeperTheFloorNeedsTheClocks(t *testing.T) {
-	for wall, isRefused := range map[int64]bool{now - hour/6: true, now + hour: false} {
+func TestBesideANamedKeeperTheFloorNeedsTheTime(t *testing.T) {
+	for _, wall := range []int64{now - hour/6, now + hour} {
 		k, plan := besideNamedKeeper(t, true)
 		k.Nodes["1"].WallMillis = wall
 		k.Nodes["2"].WallMillis = wall
+		k.OffByMillis = max(wall, now) + 60_000
 		p, err := plan()
-		if err != nil || p.Wait < guessWait || p.Timestamp.Millis() < wall+marginMillis {
-			t.Errorf("the plan leaves the clocks no margin: %+v (%v)", p, err)
+		if err != nil || p.Wait < guessWait || p.Timestamp.Millis() < k.OffByMillis+marginMillis {
+			t.Errorf("the plan leaves the time no margin: %+v (%v)", p, err)
 		}
-		if err := k.CheckClocks(p); (err != nil) != isRefused {
-			t.Errorf("with clocks %d ms from the roll, their check says %v", wall-now, err)
+		k.OffByMillis = 0
+		if _, err := plan(); !missingIn(err).NeedsTime {
+			t.Errorf("with clocks %d ms from the roll, the plan ends with: %v", wall-now, err)
 		}
 	}
 }
@@ -91,12 +92,10 @@ func TestBesideANamedKeeperNoReadingOfTheOracleExcusesSlowClocks(t *testing.T) {
 		cutOff.WallMillis = now - hour/6
 		cutOff.Timestamp = node(now, now).Timestamp
 		cutOff.Issued = node(now, now+hour).Timestamp
-		p, err := plan()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if k.CheckClocks(p) == nil {
-			t.Errorf("a plan from %s rests on clocks that are far behind the roll", p.Source)
+		for _, k.OffByMillis = range []int64{0, now - hour/6} {
+			if p, err := plan(); !missingIn(err).NeedsTime {
+				t.Errorf("a plan from %s rests on clocks far behind the roll (%v)", p.Source, err)
+			}
 		}
 	}
 }
@@ -110,24 +109,5 @@ func TestBesideANamedKeeperTheRollVouchesForWritesUpToItsHorizon(t *testing.T) {
 	}
 	if p, err := plan(); err != nil || p.Timestamp.Millis() <= horizon {
 		t.Errorf("the floor is %d ms from the horizon (%v)", p.Timestamp.Millis()-horizon, err)
-	}
-}
-
-func TestAPlanWarnsIfTheNextCouldHearOnlyTheKeepersThatItNames(t *testing.T) {
-	for _, named := range [][]string{{"3"}, {"2", "3"}, {"1", "2", "3"}} {
-		k := newKeepers(t)
-		saved := backup
-		saved.Records = k.records
-		saved.Records = roll.Inherit(saved, k.roll, nil)
-		for _, addr := range named {
-			k.Nodes[addr] = nil
-			delete(k.Holders, addr)
-		}
-		k.SwitchedOff = append(k.SwitchedOff, named...)
-		p, err := k.Restoration(saved, members, now)
-		warns := strings.Contains(strings.Join(p.Caveats, " "), "no sign of this one")
-		if err != nil || warns != (len(named) == 3) {
-			t.Errorf("with the keepers %s named, the plan says %q (%v)", named, p.Caveats, err)
-		}
 	}
 }

@@ -21,11 +21,11 @@ import (
 
 const (
 	marginMillis = leadership.FloorMarginMillis
-	// If a roll may be missing, the floor is a guess from the clocks, with a margin for their
-	// error. If timestamps began that far ahead, they would have used up the margin of the next
-	// recovery, which may hear nothing of this one. So the generation begins guessWait later, and
-	// only the usual 3 s ahead of its clock. That allows for clocks that are 10 s slow. See
-	// journal/bugs/second-recovery.md and spec/recovery-time.pml.
+	// If a roll may be missing, the floor comes from the time that the operator states, with a
+	// margin for their clock's error. If timestamps began that far ahead, they would have used up
+	// the margin of the next recovery, which may hear nothing of this one. So the generation begins
+	// guessWait later, and only the usual 3 s ahead of its clock. That allows for a time that is
+	// 10 s too early. See journal/bugs/second-recovery.md and spec/recovery-time.pml.
 	guessWait = marginMillis * time.Millisecond
 	// A single clock or stored timestamp that is absurdMillis ahead of the rest is not believed,
 	// since timestamps can never be taken back.
@@ -59,6 +59,8 @@ type Plan struct {
 	// every old timestamp, so that the floors rest on no clock.
 	HasRoll   bool `json:"has_roll"`
 	IsBounded bool `json:"is_bounded"`
+	// HasLatestRoll says that enough keepers have answered to show that no later roll was settled.
+	HasLatestRoll bool `json:"has_latest_roll"`
 	// Revoked are the revocations that the source lacks, and that the new generation keeps.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
 	// HoldsDeletions says that no old version or extra replica is deleted until an operator agrees.
@@ -81,6 +83,8 @@ type Plan struct {
 	// that node's address.
 	writtenMillis int64
 	writtenAddr   string
+	// missing collects what the operator must still state. A plan that lacks anything is refused.
+	missing MissingFactsError
 }
 
 // Recovery plans to carry on from the best log among the members that answered.
@@ -262,6 +266,7 @@ func (s Survey) plan(
 	}
 	p.HasRoll = call.hasRoll()
 	p.IsBounded = call.boundsTime()
+	p.HasLatestRoll = call.missesNoRoll()
 	p.rolledMillis = call.newest.ClockMillis
 	p.mayLackRoll = p.HasRoll && call.needsNames
 	e := evidence{walls: walls}
@@ -270,9 +275,6 @@ func (s Survey) plan(
 	call.weigh(&e, s.Nodes)
 	s.weighMembers(&p, &e)
 	membersMillis := e.clockMillis
-	if p.mayLackRoll {
-		e.clockMillis = max(e.clockMillis, s.keptMillis(call, e.walls))
-	}
 	if err := s.weighNodes(&p, &e, call); err != nil {
 		return Plan{}, err
 	}
@@ -282,11 +284,15 @@ func (s Survey) plan(
 	if err := s.checkPromises(call, e.generation); err != nil {
 		return Plan{}, err
 	}
-	oldGroupMayRun, err := s.checkSwitchedOff(state, state.Members, call)
+	oldGroupMayRun, err := s.checkSwitchedOff(&p, state, call)
 	if err != nil {
 		return Plan{}, err
 	}
-	if s.Unattended {
+	if err := s.checkCaller(&p, state); err != nil {
+		return Plan{}, err
+	}
+	// Without the latest roll, the time is missing, so the refusal below says what to do.
+	if s.Unattended && p.HasLatestRoll {
 		if err := s.checkLosesNothing(state, call); err != nil {
 			return Plan{}, err
 		}
@@ -300,7 +306,9 @@ func (s Survey) plan(
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
 	if !call.missesNoRoll() {
-		p.Wait += guessWait
+		var untilOffBy time.Duration
+		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis)
+		p.Wait += untilOffBy + guessWait
 		clockMillis += guessWait.Milliseconds()
 	}
 	p.Generation = cmp.Or(s.promised, nextGeneration(e.generation, clockMillis, s.Nonce))
@@ -328,6 +336,9 @@ func (s Survey) plan(
 	s.keepRevocations(&p)
 	if err := s.reserveNodeIDs(&p); err != nil {
 		return Plan{}, err
+	}
+	if !p.missing.isEmpty() {
+		return Plan{}, &p.missing
 	}
 	s.noteOmissions(&p)
 	p.noteLosses(s.isRestore)
@@ -463,7 +474,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) 
 	}
 	if len(silent) > 0 && !p.IsBounded {
 		p.caveat("No answer from the storage nodes at %s. If only they hold the latest writes, "+
-			"nothing but the wall clocks keeps new timestamps above those. "+
+			"only the time that was stated keeps new timestamps above those. "+
 			"If only they know of a later `meridian range recover`, the nodes that it gave up "+
 			"can serve old data. "+
 			"Start them first if you can, and check --certs.", list(silent))
@@ -478,8 +489,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) 
 	return foreign
 }
 
-// weighClocks returns the time that the wall clocks agree on, and adds the caveats about relying on
-// it.
+// weighClocks returns the time that the wall clocks agree on, and warns if they differ.
 func (p *Plan) weighClocks(walls []int64, call rollCall) int64 {
 	p.Clocks = len(walls)
 	agreed := agreedMillis(walls)
@@ -492,13 +502,6 @@ func (p *Plan) weighClocks(walls []int64, call rollCall) int64 {
 			"if that is wrong, set them first.",
 			spread/1000, time.UnixMilli(agreed).UTC().Format(time.RFC3339))
 	}
-	if p.IsBounded {
-		return agreed
-	}
-	p.caveat("Timestamps that only read-only transactions used are stored nowhere, "+
-		"so their upper bound comes from the wall clocks. "+
-		"New timestamps are above them unless most of those clocks (%d asked) are several "+
-		"seconds behind the old group's time.", len(walls))
 	return agreed
 }
 

@@ -80,7 +80,6 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 		}
 	}
 	s.promised = generation
-	s.beforePromise = earlier.Members
 	plan, err := s.Recovery()
 	if err != nil && silent != nil && !errors.Is(err, leadership.ErrOvertaken) {
 		return Plan{}, silent

@@ -42,6 +42,7 @@ var (
 func nodes(memories ...*pdext.RecoveryInfo) Survey {
 	s := Survey{Nodes: map[string]*pdext.RecoveryInfo{}}
 	s.SwitchedOff = []string{"a", "b", "c"}
+	s.OffByMillis = now
 	for i, m := range memories {
 		s.Nodes[string(rune('1'+i))] = m
 	}
@@ -73,6 +74,7 @@ func TestTheFloorForTime(t *testing.T) {
 		"all clocks are behind the backup": {nodes(node(0, 0)), 0,
 			backup.ClockMillis, "stored nowhere"},
 	} {
+		c.survey.OffByMillis = c.want - 1000
 		p, err := c.survey.Restoration(backup, members, c.wall)
 		if err != nil || p.State.ClockMillis != c.want+waitedMillis ||
 			p.State.Ceiling != timestamp.At(c.want+aboveMillis) {
@@ -127,7 +129,7 @@ func TestARecoveryTakesTheBestLogAndTheClockThatASurvivorKept(t *testing.T) {
 		}
 	}
 	p, err := Survey{
-		Orders: Orders{SwitchedOff: []string{"c"}},
+		Orders: Orders{SwitchedOff: []string{"c"}, OffByMillis: now},
 		Members: map[string]*leadership.RecoveryInfo{
 			"a:1": survivor("a", 10, now+hour),
 			"b:1": survivor("b", 20, 0),
@@ -240,7 +242,9 @@ func TestUnderTLSStorageNodesMoveTimeByAMinuteAtMost(t *testing.T) {
 func TestAnInventedIDDoesNotHideATrueWrite(t *testing.T) {
 	poisoned := node(now, now+hour)
 	poisoned.ID = 1 << 63
-	p, err := nodes(poisoned).Restoration(backup, members, now)
+	s := nodes(poisoned)
+	s.OffByMillis = now + hour
+	p, err := s.Restoration(backup, members, now)
 	if err != nil || p.State.ClockMillis != now+hour+waitedMillis || p.ID > 1<<48 {
 		t.Errorf("%+v (%v)", p, err)
 	}

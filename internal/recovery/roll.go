@@ -171,8 +171,8 @@ func (s *Survey) followRolls(ctx context.Context, dialer port.Dialer) {
 const (
 	whyUnsigned = "its roll is not signed by a member that is still trusted; if the authority " +
 		"has been changed, put the old one back into ca.crt until the group serves; if the " +
-		"signer has expired, start a node of another name that has the same roll, or stop this " +
-		"one until the command has ended"
+		"signer has expired, start a node of another name that has the same roll, or else name " +
+		"this one's address in --ignore-store"
 	whyOld = "its disk was put back; give it its newest disk, or stop it"
 )
 
@@ -201,8 +201,6 @@ type rollCall struct {
 	runsOutIn time.Duration
 	// age is a time that has passed since the newest roll was published, by no wall clock.
 	age time.Duration
-	// keptMillis is, by address, the time in each keeper's roll, plus how long it has had that.
-	keptMillis map[string]int64
 }
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
@@ -249,7 +247,6 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	isAnyKept := len(rolls) > 0 || s.keepRollsUpTo(c.newest)
 	var answered, sound []uint64
 	var ages []time.Duration
-	c.keptMillis = map[string]int64{}
 	c.unbelieved = map[uint64]string{}
 	counted := c.newest.Counted()
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
@@ -286,7 +283,6 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			kept.Age = 0
 		}
 		c.runsOutIn = max(c.runsOutIn, r.RunsOutIn(kept.Age))
-		c.keptMillis[addr] = r.ClockMillis + max(kept.Age, 0).Milliseconds()
 		if r.Version == c.newest.Version {
 			ages = append(ages, max(kept.Age, 0))
 			c.age = slices.Min(ages)
@@ -468,12 +464,6 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		p.caveat("The storage nodes %s are taken to be switched off. If only they know of a later "+
 			"`meridian range recover`, what was written to its keys since is lost, and they are "+
 			"refused if they return.", list(texts(c.switchedOff)))
-	}
-	if !c.newest.CanLose(c.switchedOff) {
-		p.caveat("A later `meridian recover` or `restore` that hears only the storage nodes %s "+
-			"may find no sign of this one, and lose the new rules and holds unnoticed. Until "+
-			"those nodes have run beside the new group, take a backup after each such change.",
-			list(texts(c.switchedOff)))
 	}
 	// A node never goes back to an earlier level, so the members must catch up with it.
 	for _, n := range s.Nodes {

@@ -13,6 +13,7 @@ func TestRestoresInQuickSuccessionDoNotAddUpToARefusal(t *testing.T) {
 	for i := range 20 {
 		s := nodes(node(wallMillis, reachedMillis), node(wallMillis, reachedMillis))
 		s.Holders = map[string]string{"1": "x", "2": "y"}
+		s.OffByMillis = wallMillis
 		p, err := s.Restoration(backup, members, wallMillis)
 		if err != nil {
 			t.Fatalf("restore %d is refused, though the clocks are right: %v", i+1, err)

@@ -56,8 +56,6 @@ type Survey struct {
 	// that must have been promised, or 0 if that has yet to be chosen.
 	isRestore bool
 	promised  uint64
-	// beforePromise is what the members answered before they made that promise.
-	beforePromise map[string]*leadership.RecoveryInfo
 	// failedCalls says, by address, why a keeper did not make it when it was last asked.
 	failedCalls map[string]error
 }
@@ -77,6 +75,10 @@ type Orders struct {
 	// DiskLost are storage nodes whose disks the operator gives up, with any rebuild that only they
 	// know of. They count as switched off too.
 	DiskLost []rangemap.NodeID
+	// OffByMillis is a Unix time by which the operator knows the old group to have stopped, or 0.
+	OffByMillis int64
+	// Caller is nil unless the certificate that asks for the recovery might have been revoked.
+	Caller *Caller
 	// SharedInBackup is the registry.SharedHolder of the backup that is to be restored.
 	SharedInBackup string
 	// Unattended says that there is no operator, so that a plan must lose nothing.

@@ -40,12 +40,11 @@ func (k *keepers) survive(group leadership.Members, names ...string) {
 // Nodes 1 and 2 may have been given up, and node 3 have settled a change to other keepers.
 func TestANamedKeeperDoesNotShowThatTheOldGroupStops(t *testing.T) {
 	k := newKeepers(t)
-	k.survive(members, "c")
-	k.Members["c:1"].Status.DiskState = leadership.Verified
+	k.survive(members, "b", "c")
 	k.SwitchedOff = []string{"3"}
 	_, err := k.Recovery()
-	doubt, ok := errors.AsType[*MayStillRunError](err)
-	if !ok || fmt.Sprint(doubt.Names) != "[3 a b]" {
+	doubt, ok := errors.AsType[*MissingFactsError](err)
+	if !ok || fmt.Sprint(doubt.SwitchedOff) != "[3 a]" {
 		t.Errorf("the members are not asked for: %v", err)
 	}
 }
@@ -55,8 +54,8 @@ func TestAMajorityOfTheMembersWaitsForASilentKeeper(t *testing.T) {
 	k := newKeepers(t)
 	k.survive(members, "b", "c")
 	_, err := k.Recovery()
-	doubt, ok := errors.AsType[*MayStillRunError](err)
-	if !ok || !slices.Contains(doubt.Names, "3") {
+	doubt, ok := errors.AsType[*MissingFactsError](err)
+	if !ok || !slices.Contains(doubt.SwitchedOff, "3") {
 		t.Errorf("the keeper is not asked for: %v", err)
 	}
 }

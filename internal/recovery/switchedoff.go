@@ -1,34 +1,18 @@
 package recovery
 
 // A machine that is cut off looks just like one that is lost. Where the difference matters and the
-// roll does not settle it, only the operator knows. This file refuses until they have said so.
+// roll does not settle it, only the operator knows. This file asks them.
 
 import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 )
-
-// MayStillRunError ends a recovery that needs the operator's word.
-type MayStillRunError struct {
-	// Names are all that Orders.SwitchedOff must have.
-	Names  []string
-	doubts []string
-	// unbelieved explains one keeper that is among them although it has answered.
-	unbelieved string
-}
-
-func (e *MayStillRunError) Error() string {
-	text := fmt.Sprintf("%s: start what can be started, make sure that the rest is switched off, "+
-		"and add --switched-off %s", strings.Join(e.doubts, ", and "), strings.Join(e.Names, ","))
-	return e.unbelieved + text
-}
 
 // namesNode says whether the operator has named a storage node.
 func (o Orders) namesNode(id uint64) bool {
@@ -85,34 +69,13 @@ func (s Survey) answerOf(m leadership.Member, cluster uint64) *leadership.Recove
 	return info
 }
 
-// endsReserve says whether the survivors' promises take one of a roll's voter IDs from the old
-// group. A survivor may be a copy of a member that still runs there, unless it has that ID on a
-// verified disk. But only a minority may be copies.
-func (s Survey) endsReserve(rolled leadership.Members, cluster uint64) bool {
-	survivors := 0
-	for _, m := range rolled {
-		info := s.survivor(m, cluster)
-		if info == nil {
-			continue
-		}
-		survivors++
-		if earlier := s.beforePromise[m.Addr]; earlier != nil {
-			info = earlier // It has given up its ID since.
-		}
-		if info.Status.DiskState == leadership.Verified && info.Log.Voter == m.Voter {
-			return true
-		}
-	}
-	return survivors > (len(rolled)-1)/2
-}
-
-// checkSwitchedOff fails while a member or a keeper that has not answered could make the plan
-// wrong. Otherwise it says whether the old group may be running, until its horizon runs out.
+// checkSwitchedOff asks about each member and keeper that has not answered, and could make the plan
+// wrong. It says whether the old group may be running, until its horizon runs out.
 func (s Survey) checkSwitchedOff(
-	state leadership.State, listed leadership.Members, c rollCall,
+	p *Plan, state leadership.State, c rollCall,
 ) (oldGroupMayRun bool, _ error) {
-	members := s.oldMembers(listed, c)
-	if err := s.checkNames(state, slices.Concat(members, listed)); err != nil {
+	members := s.oldMembers(state.Members, c)
+	if err := s.checkNames(state, slices.Concat(members, state.Members)); err != nil {
 		return false, err
 	}
 	var unnamed []string
@@ -121,34 +84,54 @@ func (s Survey) checkSwitchedOff(
 			unnamed = append(unnamed, nameOf(m))
 		}
 	}
-	// An old group that lacks both the keepers and its reserve stops by itself.
-	stopsByItself := c.missesNoRoll() && s.endsReserve(c.newest.Members, state.Cluster)
-	var doubts, names []string
+	// An old group that lacks the keepers and most of its members has no reserve, and stops by
+	// itself. A silent majority would stop only by its monotonic clocks, which stand still in a
+	// suspended VM, and the few that answer could be copies of members that it still hears.
+	stopsByItself := c.missesNoRoll() && s.checkMostSurvive(state, c) == nil
+	var names []string
 	if len(unnamed) > 0 && !stopsByItself {
-		doubts = append(doubts, fmt.Sprintf("the old members (%s) may be serving where this "+
-			"machine cannot see it", list(unnamed)))
+		p.missing.ask("The old members (%s) may be suspended, or serving where this machine "+
+			"cannot see it: start them, or make sure that they are switched off%s",
+			list(unnamed), c.ifMembersReturn())
 		names = unnamed
 	}
 	if len(c.Missing) > 0 {
-		doubts = append(doubts, fmt.Sprintf("the storage nodes that have not shown the roll (%s) "+
-			"may know of later timestamps, or of a `meridian range recover`",
-			list(describeNodes(state, c.Missing))))
+		p.missing.ask("The storage nodes that have not shown the roll (%s) may know of later "+
+			"timestamps, or of a `meridian range recover`: start them, or make sure that they are "+
+			"switched off%s", list(describeNodes(state, c.Missing)), c.explain())
 		names = append(names, texts(c.Missing)...)
 	}
-	if len(doubts) > 0 {
-		return false, &MayStillRunError{slices.Concat(s.SwitchedOff, names), doubts, c.explain()}
+	if len(names) > 0 {
+		p.missing.SwitchedOff = slices.Concat(s.SwitchedOff, names)
+	}
+	// A keeper that is off stores no promise, and may come back. Unless most have promised, the
+	// others could then serve the old group, or pass their roll off as the last to the next run.
+	if !c.IsConclusive && len(c.witnesses) > 0 {
+		p.missing.ask("Too few keepers answer, so the storage nodes %s could bring the old group "+
+			"back to life if they returned: start some of them, or make sure that none ever "+
+			"starts on its present disk", list(texts(c.witnesses)))
+		p.missing.DiskLost = c.witnesses
 	}
 	// The survivors may be copies of members that still run. Those are a majority in a group of one
 	// or two, and in any that has few voters, as after a recovery. No log here need show that.
-	mayBeCopies := !s.isRestore && (c.IsConclusive || len(members) < 3)
-	return len(unnamed) > 0 || mayBeCopies, nil
+	// The wait also stops a majority that was named, but is only cut off.
+	return !s.isRestore && (c.IsConclusive || len(members) < 3), nil
+}
+
+// ifMembersReturn is empty if the keepers' promises keep the old members from serving again.
+// Otherwise those may have no roll, or a later one whose keepers nobody here knows of.
+func (c rollCall) ifMembersReturn() string {
+	if c.missesNoRoll() {
+		return ""
+	}
+	return ", and start again only on empty directories"
 }
 
 // explain is empty if the missing keepers are all silent.
 func (c rollCall) explain() string {
 	for _, id := range c.Missing {
 		if why := c.unbelieved[id]; why != "" {
-			return fmt.Sprintf("storage node %d answers, but %s. As it is, ", id, why)
+			return fmt.Sprintf(". Storage node %d answers, but %s", id, why)
 		}
 	}
 	return ""

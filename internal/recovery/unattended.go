@@ -28,6 +28,22 @@ func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
 	if isBehind || state.Generation < rollGeneration {
 		return errors.New("the roll shows that the survivors lack the latest entries of the log")
 	}
+	if err := s.checkMostSurvive(state, c); err != nil {
+		return err
+	}
+	mayBeIntact := func(m leadership.Member) bool {
+		info := s.survivor(m, state.Cluster)
+		return info != nil && info.Log.MayBeIntact(state.Generation)
+	}
+	if !slices.ContainsFunc(state.Members, mayBeIntact) {
+		return errors.New("every member that answers has an empty or an old disk, so only the " +
+			"others may have the latest changes")
+	}
+	return nil
+}
+
+// checkMostSurvive fails unless most members have answered, both of the log's and of the roll's.
+func (s Survey) checkMostSurvive(state leadership.State, c rollCall) error {
 	// A roll does not say who votes, but the log has all that came before it.
 	rolled := slices.Clone(c.newest.Members)
 	for i, m := range rolled {
@@ -42,14 +58,6 @@ func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
 			return fmt.Errorf("only %d of the members %s answer, and can write",
 				len(members)-len(absent), members)
 		}
-	}
-	mayBeIntact := func(m leadership.Member) bool {
-		info := s.survivor(m, state.Cluster)
-		return info != nil && info.Log.MayBeIntact(state.Generation)
-	}
-	if !slices.ContainsFunc(state.Members, mayBeIntact) {
-		return errors.New("every member that answers has an empty or an old disk, so only the " +
-			"others may have the latest changes")
 	}
 	return nil
 }

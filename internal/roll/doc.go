@@ -50,8 +50,10 @@
 // tells those from keepers that are merely dead, so both go on once the operator has named the
 // machines as switched off. A keeper that is only switched off may still have the one record of a
 // rebuild, so all ranges then wait for it as a witness, unless the operator gives its disk up.
-// It may have the one copy of a later roll too, so such a recovery holds deletions, and its floor
-// rests on the clocks as well as on the horizon.
+// It may have the one copy of a later roll too, so such a recovery holds deletions, and asks for a
+// time by which the old group had stopped. A keeper that is off may also come back, and has made no
+// promise. So a recovery refuses until over half of the keepers answer, or the disks of all the
+// others are given up.
 //
 // spec/roll.pml checks these rules, and journal/roll.md has the options that were rejected.
 package roll

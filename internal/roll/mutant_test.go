@@ -26,7 +26,8 @@ const (
 	switchedOffGo = "internal/recovery/switchedoff.go"
 	unattendedGo  = "internal/recovery/unattended.go"
 	keeperGo      = "internal/store/rollkeeper/keeper.go"
-	slowClocksGo  = "internal/recovery/slowclocks.go"
+	offByGo       = "internal/recovery/offby.go"
+	callerGo      = "internal/recovery/caller.go"
 	proofGo       = "internal/roll/proof.go"
 	unprovenGo    = "internal/consensus/leadership/unproven.go"
 )
@@ -62,10 +63,6 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"internal/recovery/deletions.go", "c.missesNoRoll()", "c.IsConclusive"},
 		{"a named keeper hides no time", inRecovery, "TestANamedKeeperMayHide", "below a write",
 			surveyGo, " && c.missesNoRoll() }", " }"},
-		{"a keeper keeps no time", inSim, "TestBesideNamedKeepersThoseThatRan", "P1",
-			slowClocksGo, "max(keeper.WallMillis, millis)", "max(keeper.WallMillis, 0*millis)"},
-		{"one keeper's time will do", inSim, "TestBesideNamedKeepersOneLeaping", "ahead",
-			slowClocksGo, "return reachedMillis(", "return agreedMillis("},
 		{"the new keepers settle a change", inRoll, "TestBothLists", "one list settles",
 			rollGo, "uint64) bool {\n\tfor _, list := range [][]uint64{r.Former, r.Keepers} {\n" +
 				"\t\tcounted := r.counted(list)\n\t\tif len",
@@ -155,9 +152,9 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"an only voter uses the reserve", inSim, "TestAnOnlyVoterHasNo", "a frontend answers",
 			horizonGo, "len(voters) < leastForReserve", "len(voters) == 0"},
 		{"a copy ends the reserve", inSim, "TestACopyOfOneMember", `P\d`,
-			switchedOffGo, "survivors > (len(rolled)-1)/2", "survivors > 0"},
+			switchedOffGo, "s.checkMostSurvive(state, c) == nil", "true"},
 		{"any verified disk ends the reserve", inSim, "TestAMachineThatAMemberHasLeft", `P\d`,
-			switchedOffGo, " && info.Log.Voter == m.Voter", ""},
+			switchedOffGo, "s.checkMostSurvive(state, c) == nil", "true"},
 		{"the reserve goes by an unsettled roll", inSim, "TestASubstituteFor", `P\d`,
 			"internal/roll/ledger.go", "horizon.Voters = nil",
 			"horizon.Voters = horizonOf(next).Voters"},
@@ -196,6 +193,34 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"internal/placement/leader.go", "l.shownCommits.begun.Store(1)", ""},
 		{"a minority recovers by itself", inSim, "TestAMinorityNever", "one member of three",
 			unattendedGo, "!members.CanRecoverWith(survives)", "false"},
+	})
+}
+
+func TestEachQuestionThatARecoveryLeavesOutIsCaught(t *testing.T) {
+	mustCatchEach(t, []missingRule{
+		{"a site that is off never returns", inSim, "TestASiteThatWasTrulyStopped", `P\d`,
+			switchedOffGo, "!c.IsConclusive && len(c.witnesses) > 0", "false"},
+		{"half of the keepers may be off", inSim, "TestASiteThatWasTrulyOff/3_of_6", `P\d`,
+			switchedOffGo, "len(c.witnesses) > 0", "2*len(c.witnesses) > len(c.newest.Keepers)"},
+		{"named keepers mislead nobody", inSim, "TestARestoreBesideOnlyThe", "the hold is lost",
+			switchedOffGo, "!c.IsConclusive && len(c.witnesses) > 0", "false"},
+		{"no majority is suspended", inSim, "TestASuspendedMajorityMust", `P\d`,
+			switchedOffGo, "s.checkMostSurvive(state, c) == nil", "true"},
+		{"the clocks tell the time", inRecovery, "TestWithoutARollNoClock", "not asked for",
+			offByGo, "	storedMillis, storedIn,",
+			"if s.OffByMillis == 0 { return clockMillis, 0 }\nstoredMillis, storedIn,"},
+		{"the stated time is ignored", inSim, "TestBesideNamedKeepersSlowClocks", "P1",
+			offByGo, "return max(clockMillis, s.OffByMillis), wait", "return clockMillis, 0*wait"},
+		{"the stated time has come", inSim, "TestATimeThatHasYetToCome", "ahead",
+			offByGo, "s.OffByMillis), wait", "s.OffByMillis), 0 * wait"},
+		{"no time is too early", inRecovery, "TestAStatedTimeMustFit", "before a write",
+			offByGo, "s.OffByMillis < storedMillis-maxBehindStoredMillis", "false"},
+		{"no time is too late", inRecovery, "TestAStatedTimeMustFit", "another time zone",
+			offByGo, "aheadMillis > maxAheadMillis", "false"},
+		{"the member knows every revocation", inRecovery, "TestARevokedAdmin", "beside the",
+			callerGo, "s.revoked[entry] || ", ""},
+		{"any plan knows every revocation", inRecovery, "TestOneRefusalAsks", "the member at",
+			callerGo, "!p.HasLatestRoll", "false"},
 	})
 }
 

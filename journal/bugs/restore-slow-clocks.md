@@ -1,8 +1,7 @@
 # restore-slow-clocks: timestamps go back if every machine has a slow clock at a restore
 
 **Status:** fixed. From format level 2 the storage nodes keep a horizon that no timestamp passes, and a recovery starts above it
-([the roll](../roll.md)). A cluster without our storage nodes still rests on its wall clocks, for the reason below, which [the promises](../../docs/promises.md) state
-as an assumption. The rest of this entry is from before that.
+([the roll](../roll.md)). Without the latest roll, it [asks for the time](../asking-the-operator.md#the-time). The rest of this entry is from before that.
 
 **How it showed.** In the simulator, a group served for a minute after its backup, and then lost every
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps

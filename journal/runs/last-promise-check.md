@@ -51,6 +51,10 @@ All 128 were played unchanged on the last code, 24 at a time, and 124 held.
 
 `make check` was not run whole on the last code, and `make race` was stopped after 23 tests, with no race reported.
 
+## The last whole run of `make check`
+
+It was on a build between 0.2.0-dev and 0.2.0, on one overloaded machine with its disks in memory. No timestamp, read, balance or write was wrong. Of its 173 scenarios, 157 passed, and in 16 service was late or a step got stuck. Fourteen of those were replayed, and two failed again: writes paused for 5 s and for 15 s beside a lost zone.
+
 ## Fuzzers
 
 Each of the 47 ran for ten minutes at 40d0d348, on two cores' worth of idle time. The slowest tried 126,000 inputs. One failed, because [its own limit was wrong](../replaced-tests.md#the-fuzzer-of-a-sessions-frames), and passed ten more minutes once that was mended.

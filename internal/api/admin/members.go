@@ -62,8 +62,8 @@ type Recover struct {
 	SwitchedOff []string `json:"switched_off,omitempty"`
 	// DiskLost are the storage nodes whose disks the operator knows to be gone for good.
 	DiskLost []rangemap.NodeID `json:"disk_lost,omitempty"`
-	// AcceptSlowClocks lets the recovery go on although the wall clocks are behind the best log.
-	AcceptSlowClocks bool `json:"accept_slow_clocks,omitempty"`
+	// OffByMillis is a Unix time by which the operator knows the old group to have stopped.
+	OffByMillis int64 `json:"off_by_ms,omitempty"`
 }
 
 // Revoke names one certificate by its serial number. Without a serial number, it names every

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // found asks this member to found a new cluster. It returns before that cluster has a leader.
@@ -50,15 +51,36 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	caller, err := s.callerInDoubt(trust.CredentialFrom(r.Context()))
+	if err != nil {
+		return nil, err
+	}
 	orders := recovery.Orders{
 		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
 		SwitchedOff: request.SwitchedOff, DiskLost: request.DiskLost,
+		OffByMillis: request.OffByMillis, Caller: caller,
 	}
 	survey, plan, err := s.planRecovery(r.Context(), request, orders)
 	if err != nil || request.DryRun {
 		return plan, err
 	}
 	return s.carryOut(r.Context(), survey, plan)
+}
+
+// callerInDoubt returns nil without TLS, and for this member's own certificate. Any other caller
+// must be an admin, and the plan must show that its certificate has not been revoked.
+func (s *Server) callerInDoubt(shown trust.Credential) (*recovery.Caller, error) {
+	id := s.dialer.Identity
+	if id == nil || shown.Serial == trust.RevocationsOf(id.Certificate())[0] {
+		return nil, nil
+	}
+	self := s.member.Status().Addr
+	if shown.Role != trust.Admin {
+		return nil, httpjson.Errorf(http.StatusForbidden, "the member at %s recovers only for "+
+			"the role admin, or for the certificate that it runs with: give --addr of the member "+
+			"whose certificate this is", self)
+	}
+	return &recovery.Caller{Credential: shown, AskedAddr: self}, nil
 }
 
 // planRecovery is the first phase of a recovery. It changes nothing.
@@ -77,9 +99,6 @@ func (s *Server) planRecovery(
 			self, survey.WhoIsSlow())
 	}
 	plan, err := survey.Recovery()
-	if err == nil && !request.AcceptSlowClocks {
-		err = survey.CheckClocks(plan)
-	}
 	return survey, plan, httpjson.AsRefusal(err)
 }
 

@@ -64,7 +64,7 @@ func (s *Server) routes() []router.Route {
 		// Founding, backup and recovery.
 		route("POST "+admin.InitPath, admins, here(s.found)),
 		route("POST /api/backup", admins, atLeader(s.backup)),
-		route("POST /api/recover", admins, here(s.recoverGroup)),
+		route("POST /api/recover", adminsAndMembers, here(s.recoverGroup)),
 		route("GET "+pdext.RecoveryInfoPath, adminsAndMembers, here(s.recoveryInfo)),
 
 		// Storage nodes.

@@ -129,12 +129,12 @@ func runOnce(t testing.TB, args ...string) (string, error) {
 }
 
 // RunNaming is Run by an operator who knows that every silent machine is switched off, and so names
-// those that the command asks about.
+// those that the command asks about. They tell it the time too, if it asks.
 func RunNaming(t testing.TB, args ...string) (string, error) {
 	t.Helper()
 	for {
 		printed, err := Run(t, args...)
-		flag := cluster.SwitchedOffFlag(fmt.Sprint(err))
+		flag := cluster.AskedFlags(fmt.Sprint(err))
 		if flag == nil {
 			return printed, err
 		}

@@ -155,8 +155,8 @@ func TestAGroupWithoutABackupMovesToNewAddresses(t *testing.T) {
 	for _, n := range c.Members {
 		labtest.Must(t, n.Wipe())
 	}
-	_, err = labtest.Run(t, "restore", backup, "--name", first.Name, "--data", first.DataDir(),
-		"--peers", first.Flag("--peers"), "--switched-off", "a,b,c", "--yes")
+	_, err = labtest.RunNaming(t, "restore", backup, "--name", first.Name, "--yes",
+		"--data", first.DataDir(), "--peers", first.Flag("--peers"), "--switched-off", "a,b,c")
 	labtest.Must(t, err)
 	for _, n := range c.Stores {
 		n.Kill()

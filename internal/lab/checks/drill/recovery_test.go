@@ -113,14 +113,14 @@ func awaitNodes(t *testing.T, c *cluster.Cluster, want int) {
 // hour behind, so only the storage nodes' data shows which timestamps have been used.
 func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *testing.T) {
 	labtest.AtFirstLevel(t)
-	restoreUnderSlowClocks(t, "--accept-slow-clocks")
+	restoreUnderSlowClocks(t, true)
 }
 
 // The roll also bounds the timestamps that only readers have used, so no clock need be set.
-func TestARestoreFromTheRollNeedsNoRightClock(t *testing.T) { restoreUnderSlowClocks(t) }
+func TestARestoreFromTheRollNeedsNoRightClock(t *testing.T) { restoreUnderSlowClocks(t, false) }
 
-// restoreUnderSlowClocks requires that the restore is refused without its flag, if it is given one.
-func restoreUnderSlowClocks(t *testing.T, flags ...string) {
+// restoreUnderSlowClocks requires that the restore asks for the time only if it needs it.
+func restoreUnderSlowClocks(t *testing.T, needsTime bool) {
 	t.Parallel()
 	c := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10, Faulty: true})
 	setWalls := func(skew time.Duration) {
@@ -148,18 +148,20 @@ func restoreUnderSlowClocks(t *testing.T, flags ...string) {
 		n.Kill()
 		labtest.Must(t, n.Start())
 	}
+	command := []string{"restore", file, "--name", c.Members[1].Name,
+		"--data", c.Members[1].DataDir(), "--yes", "--json", "--switched-off", "a,b,c"}
 	labtest.Await(t, func() error {
-		plan := restore(t, c, file, c.Members[1], "--dry-run", "--accept-slow-clocks")
-		if plan.Nodes != 3 {
-			return fmt.Errorf("the plan is %+v", plan)
+		printed, err := labtest.RunNaming(t, append(command, "--dry-run")...)
+		if err == nil && planOf(t, printed).Nodes != 3 {
+			return fmt.Errorf("the plan is %s", printed)
 		}
-		return nil
+		return err
 	})
-	for _, flag := range flags {
-		mustFail(t, flag, "restore", file, "--name", c.Members[1].Name,
-			"--data", c.Members[1].DataDir(), "--yes", "--switched-off", "a,b,c")
+	if needsTime {
+		mustFail(t, "add --off-by", command...)
+		command = append(command, cluster.OffByNow()...)
 	}
-	restore(t, c, file, c.Members[1], flags...)
+	mustRun(t, command...)
 	labtest.Must(t, c.Start(labtest.Context(t)))
 
 	traffic.expectUnnoticed()
@@ -187,7 +189,7 @@ func TestStatusWarnsOfWritesThatARestoreDidNotHearOf(t *testing.T) {
 	wipe(t, member)
 	member.Host.SetWall(0)
 	node.Host.SetWall(0)
-	restore(t, c, file, member)
+	restore(t, c, file, member, "--ignore-store", node.Addr) // The stated time is false, too.
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	labtest.Await(t, func() error {
 		printed, err := labtest.Run(t, "status", "--addr", member.Addr)
@@ -313,7 +315,6 @@ func TestAGroupIsRecoveredFromItsStalestMember(t *testing.T) {
 		}
 		return nil
 	})
-	// A survivor that has rebooted could be a copy, beside a whole group.
 	mustFail(t, "--switched-off b,c", recovering...)
 	recovering = append(recovering, "--switched-off", "b,c")
 	mustFail(t, "Not guaranteed", recovering...)
@@ -363,8 +364,9 @@ func TestAnOldMajorityThatIsStillAliveIsFenced(t *testing.T) {
 	cluster.Partition([]*cluster.Node{survivor}, old)
 	// The operator is cut off with the survivor, or the command would be refused.
 	// Without storage nodes it takes their word, which is false here.
-	plan := planOf(t, mustRun(t, survivor.OnMachine(
-		"recover", "--addr", survivor.Addr, "--yes", "--json", "--switched-off", "b,c")...))
+	recovering := append(cluster.OffByNow(), "--addr", survivor.Addr, "--switched-off", "b,c")
+	recovering = append([]string{"recover", "--yes", "--json"}, recovering...)
+	plan := planOf(t, mustRun(t, survivor.OnMachine(recovering...)...))
 	if !strings.Contains(plan.Caveats[0], "only cut off") {
 		t.Errorf("no warning in %q", plan.Caveats)
 	}
@@ -407,8 +409,8 @@ func TestABadRestoreIsRefusedBeforeAnythingIsTouched(t *testing.T) {
 	mustFail(t, "is not empty", "restore", file, "--name", "a",
 		"--data", c.Members[0].DataDir(), "--yes")
 	mustFail(t, "add --switched-off a", "restore", file, "--name", "a", "--data", dir, "--yes")
-	mustFail(t, "nothing was changed", "restore", file, "--name", "a", "--data", dir,
-		"--switched-off", "a")
+	told := append([]string{"restore", file, "--name", "a", "--data", dir}, cluster.OffByNow()...)
+	mustFail(t, "nothing was changed", append(told, "--switched-off", "a")...)
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("the directory was made")
 	}

@@ -43,7 +43,7 @@ func TestClientGoKeepsANodeThatIsNewerThanTheBackup(t *testing.T) {
 
 	newer.Kill()
 	wipe(t, c.Members...)
-	restore(t, c, file, c.Members[0])
+	restore(t, c, file, c.Members[0], "--ignore-store", newer.Addr)
 	labtest.Must(t, c.Members[0].Start())
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); {
 		time.Sleep(100 * time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -72,7 +73,7 @@ func TestAnOnlyVoterThatHasRebootedSaysHowToGoOn(t *testing.T) {
 	labtest.Must(t, only.Reboot())
 	labtest.Must(t, only.Start())
 	awaitAdviceToRecover(t, only)
-	mustOperate(t, "recover", "--yes", "--addr", only.Addr)
+	mustOperate(t, "recover", "--yes", "--addr", only.Addr, offBy(time.Now()))
 	w.awaitService(t)
 	if id := idFromLeader(t, c); id <= given {
 		t.Fatalf("ID %d was given, and later ID %d", given, id)

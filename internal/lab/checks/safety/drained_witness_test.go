@@ -14,6 +14,7 @@ import (
 // rebuild. The backup is from before that. The operator starts the survivor, and gives it up only
 // if it will not run.
 func TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore(t *testing.T) {
+	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")

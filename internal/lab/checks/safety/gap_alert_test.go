@@ -19,7 +19,7 @@ func TestKeysWithoutARouteCountAsUnknownInTheMetrics(t *testing.T) {
 	s.Stores[1].Kill()
 	s.Stores[2].Kill()
 	s.Members[0].Kill()
-	s.restore(backup)
+	s.restore(backup, "--disk-lost", "2,3")
 	s.must(s.Members[0].Start())
 	labtest.Await(t, func() error {
 		response, err := http.Get("http://" + s.Members[0].Addr + "/metrics")

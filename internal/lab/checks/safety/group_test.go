@@ -277,8 +277,9 @@ func TestRecoverOnBothSurvivors(t *testing.T) {
 	// On a busy machine two commands start too far apart to race, which two calls of the API do
 	// not.
 	byCall := func(t *testing.T, c *cluster.Cluster, n *cluster.Node) error {
+		request := admin.Recover{SwitchedOff: []string{"c"}, OffByMillis: time.Now().UnixMilli()}
 		return adminclient.New([]string{n.Addr}, c.Dialer()).Post(t.Context(),
-			"/api/recover", admin.Recover{SwitchedOff: []string{"c"}}, nil)
+			"/api/recover", request, nil)
 	}
 	for name, variant := range map[string]struct {
 		lose    func(*cluster.Node)
@@ -346,7 +347,8 @@ func TestOldDiskFromJustAfterARecover(t *testing.T) {
 	c.Members[1].Kill()
 	c.Members[2].Kill()
 	time.Sleep(time.Second)
-	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr, "--switched-off", "b,c")
+	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr, "--switched-off", "b,c",
+		offBy(time.Now()))
 	old := snapshotVolume(t, c.Members[0])
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	comeBackWithOldDisk(t, c, old)

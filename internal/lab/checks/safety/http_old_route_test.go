@@ -48,7 +48,7 @@ func TestPDsHTTPAPIGivesNoRouteFromBeforeARecovery(t *testing.T) {
 	}
 	s.must(a.Start())
 	labtest.Await(t, func() error {
-		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", a.Addr)
+		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", a.Addr, ignoring(s.Stores))
 		return err
 	})
 	for _, path := range []string{"region/key/x", "regions", "regions/version"} {

@@ -12,7 +12,7 @@ import (
 )
 
 // A whole range is cut off, and is rebuilt on other nodes without any --switched-off. Those others
-// are then truly off during a restore. None of them is a peer of the old range.
+// are then truly off for a restore, which needs some. None is a peer of the old range.
 func TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 2, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
@@ -23,7 +23,7 @@ func TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff(t *tes
 		s.nodeID(n)
 	}
 	s.awaitKeepers(6)
-	names := "a," + s.idsOf(others)
+	ids := s.idsOf(others)
 	labtest.AwaitNotaries(t, s.Cluster)
 	backup := s.backUp()
 	cluster.Partition(lost, cluster.Except(s.Nodes(), lost...))
@@ -34,13 +34,13 @@ func TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff(t *tes
 	}
 	s.must(s.Members[0].Wipe())
 	s.Heal()
-	s.restoreNaming(backup, names)
+	s.restoreMustAskForDisks(backup, ids)
+	s.must(others[0].Start(), others[1].Start(), others[2].Start())
+	s.restoreNaming(backup, "a,"+strings.Split(ids, ",")[3])
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.watchFor(40*time.Second, "x", "rebuilt")
-	for _, n := range others {
-		s.must(n.Start())
-	}
+	s.must(others[3].Start())
 	s.write("x", "rebuilt", "restored")
 }
 
@@ -58,7 +58,7 @@ func TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk(t *testing.T) {
 		s.nodeID(n)
 	}
 	s.awaitKeepers(5)
-	names := "a," + s.idsOf(heirs)
+	ids := s.idsOf(heirs)
 	labtest.AwaitNotaries(t, s.Cluster)
 	backup := s.backUp()
 	cluster.Partition(lost, cluster.Except(s.Nodes(), lost...))
@@ -72,13 +72,15 @@ func TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk(t *testing.T) {
 	}
 	s.must(survivor.Wipe(), s.Members[0].Wipe())
 	s.Heal()
-	s.restoreNaming(backup, names, "--disk-lost", "3")
+	s.restoreMustAskForDisks(backup, ids, "--disk-lost", "3")
+	s.must(heirs[0].Start(), heirs[1].Start())
+	s.restoreNaming(backup, "a", "--disk-lost", "3")
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.watchFor(20*time.Second, "x", "rebuilt")
 	s.mustRun("node", "remove", "3", "--yes")
 	s.watchFor(20*time.Second, "x", "rebuilt")
-	s.awaitSaying("meridian node remove " + strings.ReplaceAll(names[len("a,"):], ",", " "))
+	s.mustHold("x", "rebuilt")
 }
 
 // idsOf lists running nodes as a flag wants them.

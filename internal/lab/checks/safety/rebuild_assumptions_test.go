@@ -344,7 +344,7 @@ func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
 				n.Kill()
 			}
 			restore := func() {
-				s.restore(backup)
+				s.restore(backup, ignoring(newer))
 				s.must(s.Members[0].Start())
 				s.findLeader()
 			}

@@ -42,14 +42,24 @@ func (s *storage) backUp() (file string) {
 }
 
 // restore puts a backup in place of the only member's disk, and leaves that member stopped.
-func (s *storage) restore(backup string) {
+func (s *storage) restore(backup string, flags ...string) {
 	member := s.Members[0]
 	s.must(member.Wipe())
 	labtest.Await(s.t, func() error {
-		_, err := labtest.RunNaming(s.t, "restore", backup, "--name", member.Name,
-			"--data", member.DataDir(), "--yes", "--certs", s.Certs(trust.Admin))
+		_, err := labtest.RunNaming(s.t, append([]string{"restore", backup, "--name", member.Name,
+			"--data", member.DataDir(), "--yes", "--certs", s.Certs(trust.Admin)}, flags...)...)
 		return err
 	})
+}
+
+// ignoring is the flag with which a recovery does without half of the keepers or more, although
+// they will return with their disks.
+func ignoring(nodes []*cluster.Node) string {
+	var addrs []string
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return "--ignore-store=" + strings.Join(addrs, ",")
 }
 
 // startWithASpare starts a range on nodes 1 to 3, and a fourth node that has no replica.

@@ -145,7 +145,7 @@ func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
 	cluster.Partition([]*cluster.Node{alone}, s.Stores)
 	command := []string{"recover", "--dry-run", "--addr", alone.Addr, "--stores", s.Stores[0].Addr}
 	labtest.Await(t, func() error { // The member by itself sees nothing against it.
-		_, err := labtest.RunNaming(t, alone.OnMachine(command...)...)
+		_, err := labtest.RunNaming(t, alone.OnMachine(append(command, "--disk-lost", "1")...)...)
 		return err
 	})
 	labtest.Await(t, func() error {
@@ -162,7 +162,7 @@ func TestARecoveryThatIsOvertakenWhileItWaitsFails(t *testing.T) {
 	s.Members[1].Kill()
 	s.Members[2].Kill()
 	recoverWith := func(flag string) error {
-		_, err := labtest.Run(t, "recover", flag, "--addr", s.Members[0].Addr)
+		_, err := labtest.Run(t, "recover", flag, "--addr", s.Members[0].Addr, "--switched-off=b,c")
 		return err
 	}
 	labtest.Await(t, func() error { return recoverWith("--dry-run") })

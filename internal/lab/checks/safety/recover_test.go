@@ -71,7 +71,7 @@ func TestOneStoreCertificateCannotMoveARecovery(t *testing.T) {
 			Timestamp: uint64(timestamp.At(time.Now().Add(lie.writes).UnixMilli())),
 		})
 		out, err := labtest.RunNaming(t, "recover", "--dry-run", "--json", "--stores", liar,
-			"--addr", c.Members[0].Addr, "--certs", c.Certs(trust.Admin))
+			"--addr", c.Members[0].Addr, "--certs", c.Members[0].Flag("--certs"))
 		if err != nil {
 			if lie.writes == 0 || !strings.Contains(err.Error()+out, "claims a write") {
 				t.Errorf("%s: %v: %s", name, err, out)
@@ -115,6 +115,7 @@ func TestAnOperatorCanRecoverPastAStoreThatLies(t *testing.T) {
 	labtest.Must(t, err)
 	c.Members[1].Kill()
 	c.Members[2].Kill()
+	certs = "--certs=" + c.Members[0].Flag("--certs") // The cluster keeps no roll.
 	recoverCommand := []string{"recover", "--addr", c.Members[0].Addr}
 	run := func(command []string, flags ...string) (plan recovery.Plan, err error) {
 		args := slices.Concat(command, []string{certs, "--json"}, flags)

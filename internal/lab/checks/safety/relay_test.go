@@ -198,7 +198,7 @@ func TestGatewaysThatReachOnlyARelayGetProvenTimestamps(t *testing.T) {
 		survivors[0].Kill()
 		labtest.Await(t, func() error {
 			_, err := labtest.RunNaming(t, "recover", "--yes",
-				"--addr", survivors[1].Addr, "--certs", c.Certs(trust.Admin))
+				"--addr", survivors[1].Addr, "--certs", survivors[1].Flag("--certs"))
 			return err
 		})
 	})

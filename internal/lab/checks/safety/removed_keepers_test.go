@@ -23,8 +23,8 @@ func (s *storage) timestampAt(member *cluster.Node) (uint64, error) {
 	return onekey.FromCoordinator(pdpb.NewPDClient(conn), s.header)(ctx)
 }
 
-// One member and seven keepers of nine are cut off, and recover with nobody's word, since the old
-// majority cannot renew the roll. Its operator sees seven dead nodes that hold no data.
+// One member and seven keepers of nine are cut off, and recover on a false word, so only the roll
+// stops the old majority. Its operator sees seven dead nodes that hold no data.
 func TestAnOldMajorityCannotServeAgainByRemovingTheKeepers(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 3, Stores: 9, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
@@ -44,7 +44,7 @@ func TestAnOldMajorityCannotServeAgainByRemovingTheKeepers(t *testing.T) {
 	}
 	cluster.Partition(oldSide, cluster.Except(s.Nodes(), oldSide...))
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, alone.OnMachine("recover", "--yes", "--addr", alone.Addr)...)
+		_, err := labtest.RunNaming(t, alone.OnMachine("recover", "--yes", "--addr", alone.Addr)...)
 		return err
 	})
 	var refusal error

@@ -72,7 +72,7 @@ func TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows(t *testing.T) 
 	late := s.joinAfterARebuild()
 
 	s.must(late.Stop())
-	s.restore(s.backUp())
+	s.restore(s.backUp(), "--ignore-store", late.Addr) // It is one of two keepers.
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	time.Sleep(3 * time.Second) // A node that is heard at once is spared.
@@ -110,6 +110,7 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 // The pair is suspended with its clocks, so it wakes after the restore with its leases intact. That
 // must not pass for a recovery which was too quick for a rebuild.
 func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
+	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")

@@ -14,6 +14,7 @@ import (
 // drained node can expose the old disk. The operator starts it, and gives it up only if it will not
 // run.
 func TestADrainedNodeStillExposesAnOldDiskAfterARestore(t *testing.T) {
+	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	drained := s.Stores[0]

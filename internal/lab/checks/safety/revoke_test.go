@@ -119,7 +119,7 @@ func TestARevokedCertificateLosesItsConnectionsAndStaysRefused(t *testing.T) {
 	}
 	for _, n := range c.Members {
 		_, err = labtest.RunNaming(t, "restore", backup, "--name", n.Name, "--data", n.DataDir(),
-			"--yes", "--certs", c.Certs(trust.Admin))
+			"--yes", "--certs", c.Certs(trust.Admin), "--disk-lost", "1")
 		labtest.Must(t, err)
 	}
 	labtest.Must(t, c.Start(ctx))

@@ -66,7 +66,19 @@ func (s *storage) restoreMustAskFor(backup, names string) {
 func (s *storage) restoreNaming(backup, names string, flags ...string) {
 	s.t.Helper()
 	labtest.Await(s.t, func() error {
-		_, err := s.runRestore(backup, append(flags, "--switched-off", names)...)
+		told := slices.Concat(flags, cluster.OffByNow(), []string{"--switched-off", names})
+		_, err := s.runRestore(backup, told...)
+		return err
+	})
+}
+
+// restoreMustAskForDisks requires that a restore is refused while these nodes, which are half of
+// the keepers or more, are only switched off.
+func (s *storage) restoreMustAskForDisks(backup, ids string, flags ...string) {
+	s.t.Helper()
+	awaitRefused(s.t, "add --disk-lost "+ids+"\n", func() error {
+		told := slices.Concat(flags, cluster.OffByNow(), []string{"--switched-off", "a," + ids})
+		_, err := s.runRestore(backup, told...)
 		return err
 	})
 }

@@ -9,12 +9,37 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/trust"
 )
+
+// offBy says that the old group had stopped by some time.
+func offBy(at time.Time) string { return "--off-by=" + at.Format(time.RFC3339) }
+
+// awaitRefused repeats a command until it is refused with these words. It must never go on.
+func awaitRefused(t *testing.T, saying string, run func() error) {
+	labtest.Await(t, func() error {
+		err := run()
+		if err == nil {
+			t.Fatalf("the command goes on, where it should say %q", saying)
+		}
+		if strings.Contains(err.Error(), saying) {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
+	labtest.AtFirstLevel(t)
+	restoreBehindBackup(t, false)
+}
+
+func TestTheRollLetsARestoreGoOnWhileTheClocksAreBehindItsBackup(t *testing.T) {
+	restoreBehindBackup(t, true)
+}
 
 // The true time is two hours after this machine's. The backup is an hour old, and only a reader has
 // come since. The member then loses its disk, and every machine reboots with this machine's time.
-func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
+func restoreBehindBackup(t *testing.T, hasRoll bool) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 1, Ranges: 1, Faulty: true})
 	member := s.Members[0]
 	node := s.Stores[0]
@@ -35,29 +60,18 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 	s.must(member.Wipe())
 	member.Host.SetWall(0)
 	s.must(node.Start())
-	restore := func(flags ...string) (string, error) {
-		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
-		return labtest.RunNaming(t, append(command, flags...)...)
+	restoreAt := func(skew time.Duration) error {
+		_, err := labtest.Run(t, "restore", backup, "--name", member.Name, "--yes",
+			"--data", member.DataDir(), "--switched-off", member.Name, offBy(time.Now().Add(skew)))
+		return err
 	}
-	awaitClock := func(says string) {
-		labtest.Await(t, func() error {
-			plan, err := restore("--dry-run", "--json", "--accept-slow-clocks")
-			if err == nil && !strings.Contains(plan, says) {
-				err = fmt.Errorf("the plan lacks %q: %s", says, plan)
-			}
-			return err
-		})
-	}
-	awaitClock(`"nodes_heard": 1`)
-	if _, err := restore("--yes"); err != nil {
-		if !strings.Contains(err.Error(), "time in the backup is already") {
-			t.Fatal(err)
-		}
+	if !hasRoll {
+		awaitRefused(t, "time in the backup is already", func() error { return restoreAt(0) })
+		awaitRefused(t, "set the clocks", func() error { return restoreAt(2 * time.Hour) })
 		// Of two clocks the later is believed, so it is enough to set the node's.
 		node.Host.SetWall(2 * time.Hour)
-		_, err = restore("--yes")
-		s.must(err)
 	}
+	labtest.Await(t, func() error { return restoreAt(2 * time.Hour) })
 	s.must(member.Start())
 	s.findLeader()
 	if next := s.assumedTimestamp(); next <= received {
@@ -89,25 +103,21 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite(t *testing.T) {
 	s.must(member.Wipe())
 	member.Host.SetWall(0)
 	s.must(node.Start())
-	restore := func(flags ...string) (string, error) {
-		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
-		return labtest.RunNaming(t, append(command, flags...)...)
-	}
-	labtest.Await(t, func() error {
-		plan, err := restore("--dry-run", "--json", "--accept-slow-clocks")
-		if err == nil && !strings.Contains(plan, `"nodes_heard": 1`) {
-			err = fmt.Errorf("the storage node was not heard: %s", plan)
-		}
+	restoreAt := func(skew time.Duration, flag string) error {
+		_, err := labtest.Run(t, "restore", backup, "--name", member.Name, flag,
+			"--data", member.DataDir(), "--switched-off", member.Name, offBy(time.Now().Add(skew)))
 		return err
-	})
-	if _, err := restore("--yes"); err != nil {
-		if !strings.Contains(err.Error(), "the data of the storage node at "+node.Addr) {
-			t.Fatal(err)
-		}
-		node.Host.SetWall(40 * time.Minute) // Of two clocks the later is believed.
-		_, err = restore("--yes")
-		s.must(err)
 	}
+	labtest.Await(t, func() error { // The node must have come up.
+		err := restoreAt(0, "--dry-run")
+		if !strings.Contains(fmt.Sprint(err), "the data of the storage node at "+node.Addr) {
+			return fmt.Errorf("a time before the write is not refused: %v", err)
+		}
+		return nil
+	})
+	awaitRefused(t, "set the clocks", func() error { return restoreAt(40*time.Minute, "--yes") })
+	node.Host.SetWall(40 * time.Minute) // Of two clocks the later is believed.
+	s.must(restoreAt(40*time.Minute, "--yes"))
 	s.must(member.Start())
 	s.findLeader()
 	if next := s.assumedTimestamp(); next <= received {
@@ -150,19 +160,15 @@ func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
 	}
 	survivor.Host.SetWall(0)
 	labtest.Must(t, survivor.Start())
-	recoverWith := func(flags ...string) error {
-		command := []string{"recover", "--addr", survivor.Addr, "--certs", c.Certs(trust.Admin)}
-		_, err := labtest.RunNaming(t, append(command, flags...)...)
+	recoverAt := func(skew time.Duration) error {
+		_, err := labtest.Run(t, "recover", "--yes", "--addr", survivor.Addr, "--switched-off=b,c",
+			"--certs", survivor.Flag("--certs"), offBy(time.Now().Add(skew)))
 		return err
 	}
-	labtest.Await(t, func() error { return recoverWith("--dry-run", "--accept-slow-clocks") })
-	if err := recoverWith("--yes"); err != nil {
-		if !strings.Contains(err.Error(), "--accept-slow-clocks") {
-			t.Fatal(err)
-		}
-		survivor.Host.SetWall(2 * time.Hour)
-		labtest.Must(t, recoverWith("--yes"))
-	}
+	awaitRefused(t, "the log of member a is already", func() error { return recoverAt(0) })
+	awaitRefused(t, "set the clocks", func() error { return recoverAt(2 * time.Hour) })
+	survivor.Host.SetWall(2 * time.Hour)
+	labtest.Must(t, recoverAt(2*time.Hour))
 	next, err := dialOnly(t, c, []string{survivor.Addr}, client.WithLoneMember()).Timestamp(ctx)
 	labtest.Must(t, err)
 	if next <= received {

@@ -22,7 +22,7 @@ func TestAnOldDiskAtItsNotarysAddressGivesNoOldValue(t *testing.T) {
 	s.must(err)
 	s.write("x", "old", "new")
 	s.must(first.Reboot(), s.Members[0].Wipe())
-	s.restoreNaming(backup, "a,1,3")
+	s.restoreNaming(backup, "a", ignoring([]*cluster.Node{first, lagging}))
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.watchFor(4*time.Second, "x", "new") // The new generation hears node 2 meanwhile.

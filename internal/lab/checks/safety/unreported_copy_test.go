@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // After `meridian recover`, a lookup fails for a range that has not reported. This range cannot
@@ -47,7 +46,7 @@ func TestAVoterTakesTheCopyThatItsRangeNeedsToReportAfterARecovery(t *testing.T)
 			late.Thaw()
 			labtest.Await(t, func() error {
 				_, err := labtest.RunNaming(t, "recover", "--yes",
-					"--addr", s.Members[0].Addr, "--certs", s.Certs(trust.Admin))
+					"--addr", s.Members[0].Addr, "--certs", s.Members[0].Flag("--certs"))
 				return err
 			})
 			// The others would wait for the dead node to say whether it took part in a rebuild.

@@ -50,13 +50,21 @@ type interruption struct {
 
 // execute runs a command once, on the machine on. It is safe for concurrent use, because it draws
 // no random number. If the command asks which machines are switched off, it names the silent ones.
+// It also tells the time, and uses the machine's own certificate, if the command asks for those.
 func (r *round) execute(c command, on *cluster.Node, addrs string, stop interruption) outcome {
 	args := c.args(on, addrs)
 	ended := r.executeWith(c, on, args, stop)
-	if flag := cluster.SwitchedOffFlag(ended.output); flag != nil && ended.exitCode > 0 {
-		return r.executeWith(c, on, slices.Concat(args, flag, diskLostFlag(flag[1])), stop)
+	flags := cluster.AskedFlags(ended.output)
+	if flags == nil || ended.exitCode <= 0 {
+		return ended
 	}
-	return ended
+	if named := cluster.SwitchedOffFlag(ended.output); named != nil {
+		flags = append(flags, diskLostFlag(named[1])...)
+	}
+	if strings.Contains(ended.output, "member's own --certs") {
+		args = append(c.args(on, on.Addr), "--certs", on.Flag("--certs"))
+	}
+	return r.executeWith(c, on, slices.Concat(args, flags), stop)
 }
 
 // diskLostFlag gives up the disks of the storage nodes among some names. Another fault may have

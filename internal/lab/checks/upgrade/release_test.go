@@ -105,8 +105,8 @@ func (r *rollout) restoreMembers(backup string) {
 		labtest.Must(t, n.Wipe())
 	}
 	first := r.Members[0]
-	r.operate(r.next, "restore", backup, "--name", first.Name, "--data", first.DataDir(),
-		"--switched-off", "a,b,c", "--yes")
+	r.operate(r.next, append([]string{"restore", backup, "--name", first.Name,
+		"--data", first.DataDir(), "--switched-off", "a,b,c", "--yes"}, cluster.OffByNow()...)...)
 	for _, n := range r.Members {
 		labtest.Must(t, n.Start())
 	}

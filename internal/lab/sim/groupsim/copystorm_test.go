@@ -115,6 +115,7 @@ func (s *copyStorm) endCopy() {
 func TestRollStormsWithACopy(t *testing.T) {
 	eachSeed(t, *seeds/100, func(seed uint64, trace io.Writer) []string {
 		s := &copyStorm{rollStorm: &rollStorm{World: New(seed, []int{3, 5, 3}[seed%3])}}
+		s.hasCopies = true
 		s.Trace = trace
 		s.Serves(recoveryTime)
 		s.keepRoll(pick(s.World, 3, 3, 4, 7))

@@ -19,7 +19,7 @@ func (s scene) successor(of *Member) leadership.State {
 		Log:        of.SaveDisk(),
 		WallMillis: of.time().WallMillis,
 	}
-	plan, err := planNaming(&survey, recovery.Survey.Recovery)
+	plan, err := s.planNaming(&survey, recovery.Survey.Recovery)
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -1,16 +1,15 @@
 package groupsim
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/placement"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // loseMembers empties every member's disk, and leaves them all stopped.
@@ -21,20 +20,26 @@ func (s scene) loseMembers() {
 	s.Run(2 * time.Second)
 }
 
-// restoreBesideOffKeepers names the keepers that are down, and returns once the group serves.
+// restoreBesideOffKeepers names the keepers that are down, and gives their disks up if it must. It
+// returns once the group serves.
 func (s scene) restoreBesideOffKeepers(backup leadership.State) {
 	s.t.Helper()
-	var named []*keeper
-	for _, k := range s.keepers {
-		if k.isDown {
-			named = append(named, k)
-		}
+	isUp := func(k *keeper) bool { return !k.isDown }
+	named := slices.DeleteFunc(slices.Clone(s.keepers), isUp)
+	err := s.restoreByRoll(s.Members[0], backup, named...)
+	if asksForDisks(err) {
+		err = s.restoreGivingUp(s.Members[0], backup, nil, named)
 	}
-	if err := s.restoreByRoll(s.Members[0], backup, named...); err != nil {
+	if err != nil {
 		s.t.Fatal(err)
 	}
 	s.powerCut(s.Members...)
 	s.mustServe(10 * time.Second)
+}
+
+func asksForDisks(err error) bool {
+	missing, isAsked := errors.AsType[*recovery.MissingFactsError](err)
+	return isAsked && len(missing.DiskLost) > 0
 }
 
 // hideRolls cuts two keepers of five off, while the group serves on for two minutes. It then loses
@@ -66,22 +71,16 @@ func (s scene) restartKeepers() {
 	}
 }
 
-func TestBesideNamedKeepersThoseThatRanOnHaveKeptTheTime(t *testing.T) {
-	playWithRoll(t, 3, 5, func(s scene) {
-		backup := s.hideRolls()
-		s.setEveryWallClockBack(time.Minute)
-		s.restoreBesideOffKeepers(backup)
-	})
-}
-
-func TestBesideNamedKeepersThoseWithAnOlderRollHaveKeptTheTimeToo(t *testing.T) {
-	playWithRoll(t, 3, 5, func(s scene) {
-		s.part(nil, s.keepers[:1])
-		s.Run(8 * time.Second)
-		backup := s.hideRolls()
-		s.setEveryWallClockBack(time.Minute)
-		s.restoreBesideOffKeepers(backup)
-	})
+func TestBesideNamedKeepersThatRanOnSlowClocksKeepTheOrder(t *testing.T) {
+	for _, firstCutBy := range []time.Duration{0, 8 * time.Second} {
+		playWithRoll(t, 3, 5, func(s scene) {
+			s.part(nil, s.keepers[:1])
+			s.Run(firstCutBy)
+			backup := s.hideRolls()
+			s.setEveryWallClockBack(time.Minute)
+			s.restoreBesideOffKeepers(backup)
+		})
+	}
 }
 
 func TestBesideNamedKeepersOneLeapingClockMovesNoTime(t *testing.T) {
@@ -106,91 +105,67 @@ func (s scene) restoreAfterRestartsUnderSlowClocks(slowBy time.Duration) {
 }
 
 func TestBesideNamedKeepersTheClocksHaveAMargin(t *testing.T) {
-	playWithRoll(t, 3, 5, func(s scene) { s.restoreAfterRestartsUnderSlowClocks(9 * time.Second) })
+	playWithRoll(t, 3, 5, func(s scene) {
+		s.watchLag = 9 * time.Second
+		s.restoreAfterRestartsUnderSlowClocks(s.watchLag)
+	})
 }
 
 func TestBesideNamedKeepersSlowClocksKeepTheOrderAfterRestarts(t *testing.T) {
-	knownbug.Expect(t, "named-keeper-beside-slow-clocks", "P1: frontend")
 	playWithRoll(t, 3, 5, func(s scene) { s.restoreAfterRestartsUnderSlowClocks(time.Minute) })
 }
 
-const (
-	safePointsKey = "placement/safe-points"
-	oneHold       = `{"holds":{"audit":{"service":"audit","timestamp":5}}}`
-)
-
-// holdAfterRestore restores the group while only so many keepers run. The operator then agrees to
-// deletions, and sets a hold. It returns the backup.
-func (s scene) holdAfterRestore(running int) leadership.State {
-	backup := s.Leader().node.State()
-	s.loseMembers()
-	setDown(true, s.keepers[running:]...)
-	s.restoreBesideOffKeepers(backup)
-	s.commitRecord("placement/deletions-held", nil)
-	s.commitRecord(safePointsKey, []byte(oneHold))
-	s.Run(10 * time.Second)
-	return backup
+// The operator's clock is a minute fast, or they have rounded the time up.
+func TestATimeThatHasYetToComeLeavesTimestampsNoLead(t *testing.T) {
+	playWithRoll(t, 3, 5, func(s scene) {
+		s.watchLag = -time.Minute
+		s.restoreBesideOffKeepers(s.hideRolls())
+		if s.Drift() > maxDrift {
+			t.Fatalf("timestamps are %v ahead", s.Drift())
+		}
+	})
 }
 
-// mustProtectHold loses the members and the keepers that ran, and restores beside the others.
-func (s scene) mustProtectHold(backup leadership.State, running int) {
-	s.t.Helper()
-	s.loseMembers()
-	setDown(true, s.keepers[:running]...)
-	setDown(false, s.keepers[running:]...)
-	s.restoreBesideOffKeepers(backup)
-	records := s.Leader().node.State().Records
-	if string(records[safePointsKey]) != oneHold && !placement.HoldsDeletions(records) {
-		s.t.Fatal("the hold is lost, and deletions go on")
-	}
-}
-
-// In each of these, a recovery can do without the keepers that run during the first restore.
-var fewRunning = []struct{ keepers, running int }{{3, 0}, {7, 1}, {15, 5}}
-
-func playWithFewRunning(t *testing.T, scenario func(s scene, running int)) {
-	for _, c := range fewRunning {
+// playEachSplit plays a scenario with some numbers of keepers, of which the first few run.
+func playEachSplit(t *testing.T, scenario func(s scene, off []*keeper)) {
+	for _, c := range []struct{ running, keepers int }{
+		{0, 1}, {1, 2}, {0, 3}, {1, 3}, {2, 3}, {2, 5}, {3, 6},
+		{1, 7}, {3, 7}, {4, 7}, {5, 15}, {7, 15}, {8, 15},
+	} {
 		t.Run(fmt.Sprint(c.running, " of ", c.keepers), func(t *testing.T) {
-			playWithRoll(t, 3, c.keepers, func(s scene) { scenario(s, c.running) })
+			playWithRoll(t, 3, c.keepers, func(s scene) {
+				scenario(s, s.keepers[c.running:])
+			})
 		})
 	}
 }
 
+// The first restore is refused until most keepers run, and the operator starts them one by one.
+// The second hears only those that the first has not.
 func TestARestoreBesideOnlyTheKeepersThatAnotherNamedProtectsAHold(t *testing.T) {
-	knownbug.Expect(t, "named-keepers-mislead-next-recovery", "the hold is lost")
-	playWithFewRunning(t, func(s scene, running int) {
-		s.mustProtectHold(s.holdAfterRestore(running), running)
-	})
-}
-
-// startAndHear records what placement would, at these nodes' first heartbeats in a generation.
-func (s scene) startAndHear(keepers []*keeper) {
-	setDown(false, keepers...)
-	for _, k := range keepers {
-		state := s.Leader().node.State()
-		key := registry.Key(rangemap.NodeID(k.id))
-		var record registry.Record
-		if err := registry.DecodeRecord(state.Records, key, &record); err != nil {
-			s.t.Fatal(err)
+	const key = "placement/safe-points"
+	const oneHold = `{"holds":{"audit":{"service":"audit","timestamp":5}}}`
+	playEachSplit(t, func(s scene, off []*keeper) {
+		backup := s.Leader().node.State()
+		s.loseMembers()
+		setDown(true, off...)
+		for asksForDisks(s.restoreByRoll(s.Members[0], backup, off...)) {
+			setDown(false, off[0])
+			off = off[1:]
 		}
-		record.HeardIn = state.Generation
-		encoded, _ := json.Marshal(record) // A record always encodes.
-		s.commitRecord(key, encoded)
-	}
-}
-
-func TestNamedKeepersThatHaveRunSinceMisleadNoRestore(t *testing.T) {
-	playWithFewRunning(t, func(s scene, running int) {
-		backup := s.holdAfterRestore(running)
-		s.startAndHear(s.keepers)
+		s.powerCut(s.Members...)
+		s.mustServe(10 * time.Second)
+		s.commitRecord("placement/deletions-held", nil)
+		s.commitRecord(key, []byte(oneHold))
 		s.Run(10 * time.Second)
-		s.mustProtectHold(backup, running)
-	})
-}
 
-func TestNamedKeepersMisleadNoRestoreOfALaterBackup(t *testing.T) {
-	playWithFewRunning(t, func(s scene, running int) {
-		s.holdAfterRestore(running)
-		s.mustProtectHold(s.Leader().node.State(), running)
+		s.loseMembers()
+		setDown(true, s.keepers...)
+		setDown(false, off...)
+		s.restoreBesideOffKeepers(backup)
+		records := s.Leader().node.State().Records
+		if string(records[key]) != oneHold && !placement.HoldsDeletions(records) {
+			s.t.Fatal("the hold is lost, and deletions go on")
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/recovery"
 )
 
@@ -63,13 +64,27 @@ func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recover
 	asker.after(span+2*time.Millisecond, func() { then(survey) })
 }
 
-// planNaming makes a plan as an operator who names every silent machine that it asks about.
-func planNaming(
+// watchMillis is the time that an operator states. It is the true time, or that of the last
+// timestamp if that was so far ahead that they would know, as the command asks.
+func (w *World) watchMillis() int64 {
+	millis := epochMillis + w.now.Milliseconds()
+	if lastMillis := w.checker.highest.Millis(); lastMillis > millis+leadership.FloorMarginMillis {
+		millis = lastMillis
+	}
+	return millis - w.watchLag.Milliseconds()
+}
+
+// planNaming makes a plan as an operator who names every silent machine that it asks about, and
+// tells the time. They give up no disk.
+func (w *World) planNaming(
 	survey *recovery.Survey, plan func(recovery.Survey) (recovery.Plan, error),
 ) (recovery.Plan, error) {
 	p, err := plan(*survey)
-	if doubt, ok := errors.AsType[*recovery.MayStillRunError](err); ok {
-		survey.SwitchedOff = doubt.Names
+	if missing, ok := errors.AsType[*recovery.MissingFactsError](err); ok {
+		survey.SwitchedOff = missing.SwitchedOff
+		if missing.NeedsTime {
+			survey.OffByMillis = w.watchMillis()
+		}
 		return plan(*survey)
 	}
 	return p, err
@@ -80,6 +95,11 @@ type recoveryRun struct {
 	asked *Member
 	// namesNobody stands for an operator who cannot tell which machines are switched off.
 	namesNobody bool
+	// misnames stands for one who names the silent members without making sure, if nothing else is
+	// asked. The roll alone must then stop an old majority that is only cut off.
+	misnames bool
+	// diskLost are the keepers that the operator gives up.
+	diskLost []*keeper
 	// unattended is a recovery that the member runs by itself.
 	unattended bool
 	// onPromise, if set, is called when the asked member has promised the plan's generation.
@@ -93,14 +113,24 @@ type recoveryRun struct {
 func (r recoveryRun) begin() {
 	w := r.asked.world
 	w.tracef("recover at %s", r.asked.name)
-	w.survey(r.asked, recovery.Survey{Orders: recovery.Orders{Unattended: r.unattended}}, r.promise)
+	orders := recovery.Orders{Unattended: r.unattended, DiskLost: idsOf(r.diskLost)}
+	w.survey(r.asked, recovery.Survey{Orders: orders}, r.promise)
+}
+
+func idsOf(keepers []*keeper) (ids []rangemap.NodeID) {
+	for _, k := range keepers {
+		ids = append(ids, rangemap.NodeID(k.id))
+	}
+	return ids
 }
 
 func (r recoveryRun) promise(survey recovery.Survey) {
 	self := r.asked.listed()
 	plan, err := survey.Recovery()
-	if !r.namesNobody && !r.unattended {
-		plan, err = planNaming(&survey, recovery.Survey.Recovery)
+	missing, isAsked := errors.AsType[*recovery.MissingFactsError](err)
+	mayName := !r.namesNobody && !r.unattended
+	if isAsked && mayName && !(r.misnames && missing.NeedsTime) {
+		plan, err = r.asked.world.planNaming(&survey, recovery.Survey.Recovery)
 	}
 	listed, _ := plan.State.Members.Find(self.ID())
 	if err == nil && (survey.Members[self.Addr] == nil || listed.Addr != self.Addr) {
@@ -142,7 +172,8 @@ func (r recoveryRun) awaitPromises(survey recovery.Survey, first recovery.Plan, 
 			r.end(err)
 			return
 		}
-		w.checker.beganByRoll[plan.Generation] = plan.IsBounded && len(survey.SwitchedOff) == 0
+		restsOnNoName := r.misnames || len(survey.SwitchedOff) == 0
+		w.checker.beganByRoll[plan.Generation] = plan.IsBounded && restsOnNoName
 		w.waitEnds = max(w.waitEnds, w.now+plan.Wait)
 		r.asked.after(plan.Wait, func() { r.start(plan) })
 		if r.onWait != nil {
@@ -185,7 +216,8 @@ func (r recoveryRun) end(err error) {
 // restore writes a backup to a stopped member's disk, while no member of the cluster runs. The
 // caller must outwait the plan before it starts the member.
 func (w *World) restore(m *Member, backup leadership.State) {
-	plan, err := planNaming(new(w.newSurvey()), func(s recovery.Survey) (recovery.Plan, error) {
+	survey := w.newSurvey()
+	plan, err := w.planNaming(&survey, func(s recovery.Survey) (recovery.Plan, error) {
 		return s.Restoration(backup, m.peers, m.time().WallMillis)
 	})
 	if err != nil {

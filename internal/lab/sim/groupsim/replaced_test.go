@@ -16,7 +16,7 @@ import (
 // over, until well after the new generation has begun.
 func (w *World) replaceUnseen(survivor *Member, meanwhile func()) {
 	w.part([]*Member{survivor}, w.keepers)
-	w.after(2*time.Second, recoveryRun{asked: survivor, namesNobody: true, onEnd: func(err error) {
+	w.after(2*time.Second, recoveryRun{asked: survivor, misnames: true, onEnd: func(err error) {
 		if err != nil {
 			w.violatef("the recovery ends with: %v", err)
 		}

@@ -63,7 +63,7 @@ func TestASubstituteForTheMemberThatRecoveredDoesNotReopenTheReserve(t *testing.
 		a, b, c := s.three()
 		s.part([]*Member{c}, s.keepers)
 		s.Run(5 * time.Second)
-		if err := s.outcomeOf(recoveryRun{asked: c, namesNobody: true}); err != nil {
+		if err := s.outcomeOf(recoveryRun{asked: c, misnames: true}); err != nil {
 			t.Fatal(err)
 		}
 		s.mustServe(time.Second)
@@ -147,7 +147,7 @@ func TestARollThatNoKeeperHasSeenStopsNoOldMajority(t *testing.T) {
 		s.loses = nil
 		s.part([]*Member{survivor}, s.keepers)
 		s.Run(5 * time.Second)
-		if s.outcomeOf(recoveryRun{asked: survivor, namesNobody: true}) == nil {
+		if s.outcomeOf(recoveryRun{asked: survivor, misnames: true}) == nil {
 			s.Run(5 * time.Second)
 			t.Errorf("the survivor has recovered beside a majority: %v", s.Violations())
 		}

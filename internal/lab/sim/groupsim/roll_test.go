@@ -70,30 +70,34 @@ func (w *World) outcomeOf(r recoveryRun) error {
 
 func (s scene) mustBeAskedFor(names string, err error) {
 	s.t.Helper()
-	doubt, ok := errors.AsType[*recovery.MayStillRunError](err)
-	if !ok || strings.Join(doubt.Names, ",") != names {
+	doubt, ok := errors.AsType[*recovery.MissingFactsError](err)
+	if !ok || strings.Join(doubt.SwitchedOff, ",") != names {
 		s.t.Fatalf("the command does not ask whether %s are switched off: %v", names, err)
 	}
 }
 
-// restoreByRoll runs `meridian restore` on a member's machine, and names only the old members and
-// these keepers.
+// restoreByRoll runs `meridian restore` on a member's machine. It tells the time, and names only
+// the old members and these keepers.
 func (w *World) restoreByRoll(m *Member, backup leadership.State, named ...*keeper) error {
+	return w.restoreGivingUp(m, backup, named, nil)
+}
+
+// restoreGivingUp also gives up the disks of the lost keepers.
+func (w *World) restoreGivingUp(m *Member, backup leadership.State, named, lost []*keeper) error {
+	orders := recovery.Orders{SwitchedOff: backup.Members.Addrs(), DiskLost: idsOf(lost)}
+	orders.OffByMillis = w.watchMillis()
+	for _, k := range named {
+		orders.SwitchedOff = append(orders.SwitchedOff, fmt.Sprint(k.id))
+	}
 	ask := func() recovery.Survey {
 		survey := w.newSurvey()
-		survey.SwitchedOff = backup.Members.Addrs()
-		for _, k := range named {
-			survey.SwitchedOff = append(survey.SwitchedOff, fmt.Sprint(k.id))
-		}
+		survey.Orders = orders
 		w.askKeepers(m, &survey, time.Millisecond)
 		w.Run(2 * time.Millisecond)
 		return survey
 	}
 	survey := ask()
 	plan, err := survey.Restoration(backup, m.peers, m.time().WallMillis)
-	if err == nil {
-		err = survey.CheckClocks(plan)
-	}
 	if err != nil {
 		return err
 	}
@@ -115,7 +119,7 @@ func TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder(t *testing.T) {
 		_, _, c := s.three()
 		s.part([]*Member{c}, s.keepers)
 		s.Run(5 * time.Second)
-		if err := s.outcomeOf(recoveryRun{asked: c, namesNobody: true}); err != nil {
+		if err := s.outcomeOf(recoveryRun{asked: c, misnames: true}); err != nil {
 			t.Fatal(err)
 		}
 		s.mustServe(time.Second)
@@ -129,7 +133,7 @@ func TestAnOldMajorityCannotRenewAfterTheKeepersHavePromised(t *testing.T) {
 		_, _, c := s.three()
 		s.Isolate(c)
 		s.Run(5 * time.Second)
-		if err := s.outcomeOf(recoveryRun{asked: c, namesNobody: true}); err != nil {
+		if err := s.outcomeOf(recoveryRun{asked: c, misnames: true}); err != nil {
 			t.Fatal(err)
 		}
 		s.mustServe(time.Second)

@@ -17,7 +17,7 @@ import (
 const rollStormTime = 150 * time.Second
 
 // rollStorm draws faults that last as long as a horizon does. Its operator recovers and restores at
-// any moment, and never names a machine that may still run.
+// any moment. They name no keeper, and name members that may still run only beside the latest roll.
 type rollStorm struct {
 	*World
 	backups []leadership.State
@@ -26,6 +26,9 @@ type rollStorm struct {
 	image   keptDisk
 	// generations counts the recoveries and restores that went ahead.
 	generations int
+	// hasCopies keeps the operator from naming members. The roll does not stop a group that hears
+	// the original of the copy at which they recover.
+	hasCopies bool
 }
 
 func runRollStorm(seed uint64, trace io.Writer) *rollStorm {
@@ -118,7 +121,7 @@ func (s *rollStorm) note(err error) {
 }
 
 func (s *rollStorm) recoverAt(m *Member) {
-	recoveryRun{asked: m, namesNobody: true, onEnd: s.note}.begin()
+	recoveryRun{asked: m, misnames: true, namesNobody: s.hasCopies, onEnd: s.note}.begin()
 }
 
 func (s *rollStorm) recoverUnattended(m *Member) {
@@ -174,7 +177,7 @@ func (s *rollStorm) finish() {
 		if s.Serves(recoveryTime) {
 			return
 		}
-		s.note(s.outcomeOf(recoveryRun{asked: m, namesNobody: true}))
+		s.note(s.outcomeOf(recoveryRun{asked: m, misnames: true}))
 	}
 	if !s.Serves(recoveryTime) {
 		s.violatef("the group did not recover")

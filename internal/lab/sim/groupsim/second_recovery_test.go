@@ -7,7 +7,8 @@ import (
 )
 
 // recoverUnawareOf loses the only voter of a new generation as soon as it serves, with any keepers.
-// It then recovers at a member that has heard of neither, and whose clock is a little slow.
+// It then recovers at a member that has heard of neither, while every clock is a little slow,
+// the operator's too.
 func (s scene) recoverUnawareOf(first, second *Member, slowBy time.Duration) {
 	s.t.Helper()
 	s.mustServe(time.Second)
@@ -15,8 +16,9 @@ func (s scene) recoverUnawareOf(first, second *Member, slowBy time.Duration) {
 	setDown(true, s.keepers...)
 	s.nodesWallOffset = -slowBy
 	second.WallOffset = -slowBy
+	s.watchLag = slowBy
 	second.Start()
-	if err := s.outcomeOf(recoveryRun{asked: second}); err != nil {
+	if err := s.outcomeOf(recoveryRun{asked: second, diskLost: s.keepers}); err != nil {
 		s.t.Fatal(err)
 	}
 	s.mustServe(2 * time.Second)

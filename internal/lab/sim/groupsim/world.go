@@ -79,6 +79,8 @@ type World struct {
 	waitEnds time.Duration
 	// nodesWallOffset is the error of the storage nodes' clocks, in a world without keepers.
 	nodesWallOffset time.Duration
+	// watchLag is how slow the clock is from which an operator reads the time.
+	watchLag time.Duration
 }
 
 // machines are all that may run a member.

@@ -1,0 +1,69 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+)
+
+// In these scenes the operator says nothing that is false, and no disk is put back.
+
+// loseSite stops two members and some keepers, and recovers at the third member. While that is
+// refused, the operator moves the keepers over one by one. The rest of the site then starts again,
+// before its link is back.
+func (s scene) loseSite(stop func(*Member), off []*keeper) {
+	a, b, c := s.three()
+	stop(a)
+	stop(b)
+	setDown(true, off...)
+	s.Run(5 * time.Second)
+	for asksForDisks(s.outcomeOf(recoveryRun{asked: c})) {
+		setDown(false, off[0])
+		off[0].cutFrom[c] = false
+		off = off[1:]
+	}
+	s.mustServe(5 * time.Second)
+	s.part([]*Member{a, b}, off)
+	setDown(false, off...)
+	a.Start()
+	b.Start()
+}
+
+func TestASiteThatWasTrulyStoppedDoesNotServeBesideTheNewGroup(t *testing.T) {
+	playEachSplit(t, func(s scene, off []*keeper) {
+		s.loseSite((*Member).Kill, off)
+		s.Run(time.Minute)
+	})
+}
+
+// The link fails first. So the third member loses its vote, and the other site's keepers their
+// seats, and the site can regroup alone.
+func TestASiteThatWasTrulyOffDoesNotServeBesideTheNewGroup(t *testing.T) {
+	playEachSplit(t, func(s scene, off []*keeper) {
+		a, b, _ := s.three()
+		s.part([]*Member{a, b}, off)
+		s.Run(25 * time.Second)
+		s.loseSite((*Member).Reboot, off)
+		s.recoverUnattended()
+		s.Run(time.Minute)
+	})
+}
+
+// Two members' VMs are suspended with their clocks, and every keeper answers.
+func TestASuspendedMajorityMustBeNamed(t *testing.T) {
+	playWithRoll(t, 3, 5, func(s scene) {
+		const suspension = 2 * time.Minute
+		a, b, c := s.three()
+		s.Isolate(c)
+		s.Run(time.Second)
+		for _, m := range []*Member{a, b} {
+			m.Freeze(suspension, true)
+			m.WallOffset = -suspension
+		}
+		s.Run(5 * time.Second)
+		err := s.outcomeOf(recoveryRun{asked: c, namesNobody: true})
+		s.Run(suspension + 30*time.Second)
+		if s.Violations() == nil {
+			s.mustBeAskedFor("a,b", err)
+		}
+	})
+}
