@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -39,7 +38,7 @@ const (
 )
 
 // beginsWithPrevious says that it needs the binary of the flag -previous, or else is skipped.
-func (s scenario) beginsWithPrevious() bool { return strings.HasPrefix(s.name, twoReleases) }
+func (s scenario) beginsWithPrevious() bool { return s.name == twoReleases }
 
 func steps(all ...func(*lab)) []func(*lab) { return all }
 

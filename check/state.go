@@ -16,11 +16,9 @@ import (
 // anyOf is for clients. They run beside the scenario, and so cannot draw from its seed.
 func anyOf[T any](choices ...T) T { return choices[rand.N(len(choices))] }
 
-// etcd admits client-go, without which etcd's calls are refused. The previous release always does.
+// etcd admits client-go, without which etcd's calls are refused.
 func (l *lab) etcd() (servers []etcdpb.KVClient) {
-	if l.name != twoReleases {
-		l.insist(admitClientGo)
-	}
+	l.insist(admitClientGo)
 	for _, m := range l.members {
 		servers = append(servers, etcdpb.NewKVClient(l.dial(m.addr(), "admin")))
 	}

@@ -54,7 +54,6 @@ func upgradeAndRollBack(l *lab) {
 		l.settle()
 	}
 	l.binary = *binary
-	l.insist(admitClientGo) // The scenario uses etcd's calls.
 	_, stderr, code := l.command(stuckAfter, "upgrade finalize --yes")
 	if code != 0 {
 		l.observe("live/ready", "the upgrade could not be finalized: %s", stderr)

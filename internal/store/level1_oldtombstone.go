@@ -3,7 +3,7 @@ package store
 // A tombstone of release 0.1.0 does not say why its replica went, so it cannot stand in for a dead
 // partner when a leftover replica is judged (see disowns). While all nodes are up, they remove such
 // a leftover without that. So an upgrade is finalized only once they have, and no later leftover
-// depends on such a tombstone. The next release can delete this file.
+// depends on such a tombstone.
 
 import (
 	"github.com/ledgerline/meridian/internal/pdext"

@@ -2,8 +2,7 @@ package store
 
 import "context"
 
-// This file serves the ban check of a node that has no notaries (bancheck/level1_outsiders.go). The
-// next release can delete it.
+// This file serves the ban check of a node that has no notaries (bancheck/level1_outsiders.go).
 
 func (n *node) usesOutsiders() bool { return !n.underPD() && !n.notaries.IsActive() }
 

@@ -9,8 +9,7 @@ import (
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
-// This file is the ban check of a node that has no notaries, as at format level 1. The next
-// release can delete it, together with store/level1_outsiders.go.
+// This file is the ban check of a node that has no notaries, as at format level 1.
 //
 // Without the coordinator's word, such a node needs that of every other node of the range, since a
 // survivor of a rebuild would not answer. A range with one replica always needs the coordinator.

@@ -60,8 +60,7 @@ func TestFinalizingFromLevel1UnderLoad(t *testing.T) {
 	labtest.Must(t, r.await(r.load.progressed()))
 	r.awaitSharedSecret(false)
 	r.expectStatus("use format level 1", "run `meridian upgrade finalize`")
-	_, err := r.run(r.next, "upgrade", "finalize", "--yes")
-	labtest.Must(t, err)
+	r.operate(r.next, "upgrade", "finalize", "--yes")
 	r.expectStatus(usesNewestLevel)
 	labtest.Must(t, r.await(r.load.progressed()))
 	labtest.Must(t, r.roll(r.next, r.Nodes()...))
@@ -73,15 +72,19 @@ func (r *rollout) expectRefused(binary string, n *cluster.Node) {
 	r.t.Helper()
 	n.Install(binary)
 	labtest.Must(r.t, errors.Join(n.Stop(), n.Start()))
+	lines := 20
+	if n.Role == cluster.Member {
+		if n.AwaitCrash(labtest.Context(r.t)) == nil {
+			r.t.Fatalf("%s goes on", n.Name)
+		}
+		lines = 1 // Its last words must be the reason.
+	}
 	labtest.Await(r.t, func() error {
-		if said := n.LogTail(20); !strings.Contains(said, "upgrade through 0.2.0") {
+		if said := n.LogTail(lines); !strings.Contains(said, "upgrade through 0.2.0") {
 			return fmt.Errorf("%s does not name the remedy:\n%s", n.Name, said)
 		}
 		return nil
 	})
-	if n.Role == cluster.Member && n.AwaitCrash(labtest.Context(r.t)) == nil {
-		r.t.Fatalf("%s goes on", n.Name)
-	}
 	if r.Get(r.t.Context(), n, "/readyz", nil) == nil { // A relay or a node goes on trying.
 		r.t.Fatalf("%s is ready", n.Name)
 	}
