@@ -1444,7 +1444,7 @@ These tests were changed:
 - The two rolling upgrades from the last release, and the scenario `upgrade` of `check`, begin with 34cd99f6. The old gateways now also run through finalizing, and are no longer started twice. The new gateways at relays are pinned there, so each of their answers has a proof.
 - `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion` and `TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized` stop every server where they rolled. The first no longer has a new node follow an old leader. A new node still applies the old raw writes that it has missed.
 - `TestFinalizingAmidFailoversKeepsTheOrder` begins with this release at level 1, where it had a build that read no other level and gave out passes.
-- `TestFinalizingWaitsForEveryNode` rolls its node back to level 2, since one of level 1 is now refused.
+- `TestFinalizingWaitsForEveryNode` and `TestAnOlderNodeIsTurnedAway` use a node of level 2, since another guard now refuses one of level 1.
 - The greedy relay of `starvation_test.go` tells a grant by 16 more bytes, since every frontend now asks for the clocks.
 
 ## The library for storage nodes

@@ -103,14 +103,14 @@ func TestAnOlderNodeIsTurnedAway(t *testing.T) {
 	}
 	a := newGroup(t).members[0]
 	const remedy = "run the newer version"
-	if refusal := a.startOlderProcess(11, 0); !strings.Contains(refusal.GetMessage(), remedy) {
+	if refusal := a.startOlderProcess(11, 2); !strings.Contains(refusal.GetMessage(), remedy) {
 		t.Fatalf("an older process got in, or is not told why: %v", refusal)
 	}
 	grant, refusal := a.startProcess(store(7))
 	if refusal != nil {
 		t.Fatal(refusal)
 	}
-	_, refusal = a.heartbeatReading(grant.Incarnation, 1)
+	_, refusal = a.heartbeatReading(grant.Incarnation, 2)
 	if !strings.Contains(refusal.GetMessage(), remedy) {
 		t.Fatalf("an older process got in by a heartbeat: %v", refusal)
 	}
