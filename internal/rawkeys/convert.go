@@ -102,7 +102,16 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 		tell("looking for obstacles", keys)
 		return err
 	})
-	if _, isRefused := errors.AsType[Refusal](err); isRefused && r != nil {
+	_, isRefused := errors.AsType[Refusal](err)
+	if isRefused {
+		// The obstacle may be a copy that another run has made meanwhile.
+		if now, err := c.readRecord(ctx); err != nil {
+			return nil, err
+		} else if !reflect.DeepEqual(now, r) {
+			return now, how.continues(now)
+		}
+	}
+	if isRefused && r != nil {
 		return nil, fmt.Errorf("%w; to go on with the conversion that has the prefix %q, leave "+
 			"out --start-over", err, r.Prefix)
 	}

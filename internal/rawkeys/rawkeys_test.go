@@ -220,6 +220,18 @@ func TestAConversionOverwritesNothing(t *testing.T) {
 	s.expectCopies(0)
 }
 
+func TestAnotherRunsCopiesAreNoObstacle(t *testing.T) {
+	s := start(t, 1, 3, 20_000)
+	overtake := sync.OnceFunc(func() {
+		_, err := s.open().Convert(s.ctx, withPrefix, quietly)
+		labtest.Must(t, err)
+	})
+	// The search for obstacles has then read only the first range.
+	_, err := s.open().Convert(s.ctx, withPrefix, func(string, int64) { overtake() })
+	labtest.Must(t, err)
+	s.expectCopies(0)
+}
+
 func TestStartingOverErasesNoProgressThatAnotherRunHasMadeMeanwhile(t *testing.T) {
 	s := start(t, 1, 3, 20_000)
 	afresh := rawkeys.Conversion{Prefix: []byte(prefix), StartOver: true}
@@ -388,6 +400,10 @@ func TestEachSafeguardOfRawKeysIsMissedWhenRemoved(t *testing.T) {
 		"an existing key": {"TestAConversionOverwritesNothing", mutant.Mutant{
 			File: "convert.go", Old: "; exists ||", New: "; (false && exists) ||",
 			Says: "should be refused",
+		}},
+		"another run's copy": {"TestAnotherRunsCopies", mutant.Mutant{
+			File: "convert.go", Old: "\tif isRefused {", New: "\tif false {",
+			Says: "exists, and is not overwritten",
 		}},
 		"an unfinished conversion": {"TestAConversionOverwritesNothing", mutant.Mutant{
 			File: "drop.go", Old: "r == nil || r.Stage == copying", New: "r == nil",

@@ -337,6 +337,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## Raw keys and `DeleteRange`
 
 - [convert-after-drop-revives-keys](convert-after-drop-revives-keys.md): a repeated `raw convert` after `raw drop` brought deleted keys back.
+- [convert-blames-another-run](convert-blames-another-run.md): `raw convert` took the copies of a second run for obstacles, and said to delete them.
 - [convert-overlooks-lost-copies](convert-overlooks-lost-copies.md): a repeated `raw convert` said that all bytes were checked, though a copy was gone.
 - [delete-range-half-transaction](delete-range-half-transaction.md): a DeleteRange lost acknowledged writes outside its span.
 - [delete-range-not-done](delete-range-not-done.md): `DeleteRange` of `txnkv` can return no error, and delete nothing.
