@@ -1,3 +1,5 @@
+//go:build !simos
+
 package machine
 
 import (

@@ -156,6 +156,9 @@ func Binary(t testing.TB) string {
 // Program is the path of meridian, meridian-store or meridian-lab, built from this checkout.
 func Program(t testing.TB, name string) string {
 	t.Helper()
+	if Simulated {
+		return filepath.Join(SimulatedPrograms, name)
+	}
 	dir, err := Programs()
 	Must(t, err)
 	return filepath.Join(dir, name)
