@@ -179,6 +179,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storage-simulator](storage-simulator.md) | How whole storage nodes run repeatably from a seed. |
 | [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
 | [quick-tests](quick-tests.md) | How simulated time, shared builds of mutants and one scheduler shortened a run of all tests. |
+| [simulated-scenes](simulated-scenes.md) | How whole clusters run repeatably from a seed, on a kernel in memory below package syscall. |
 | [ci-in-twelve-minutes](ci-in-twelve-minutes.md) | How kept seeds, shared builds and a quicker C compiler took repeated work out of CI. |
 | [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
 | [getting-through-ci](getting-through-ci.md) | Each failure that kept this version out of CI, with its cause and its rate before and after. |

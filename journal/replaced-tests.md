@@ -15,6 +15,23 @@ recur:
 - A *transcript* is a scenario for the planner, kept with its expected output.
 - The *outside check* is the [independent check](runs/independent-check.md) in `check/`.
 
+## Scenes in simulated time
+
+Nobody else has reviewed this yet. About 410 tests of `checks/safety`, `checks/drill`, `checks/txntest`, `checks/clienttest`, `cli`,
+`rawkeys` and `adminserver` now run [on simulated processes](simulated-scenes.md) in the suite, on three seeds each.
+`go run ./internal/lab/suite -list all` names them. `make real` and `make race` still run all of them on real processes.
+
+Their limits, workloads and assertions are unchanged. They gain elections at random moments. They lose preemption, the time that work takes,
+and Linux's own TCP and UDP. So the tests that measure memory, flood a server or run callers flat out stay real, each with `//suite:real` and its reason.
+The 17 mutants that moved tests catch died in the simulation too. The suite still runs those mutants on real processes.
+
+| change | why |
+|---|---|
+| `cluster.Await` backs off from 20 to 500 ms. | It started a command every 20 ms. A wait is at most a tenth longer, and no limit has changed. |
+| `TestAStorageNodeThatCannotReachTheLeaderReportsThroughAFollower` also asks again if the leader has no report of the range yet. | It failed if an election came just before it read the term. A report that never arrives still fails it, at its timeout. |
+| `TestARevokedStorageNodeIsNotCalled` reads at a timestamp from before the revocation. | It revokes the only keeper, so a pause of the member stopped the timestamps, and no call was made. P8 assumes the keepers. |
+| Tests with `//suite:steady` get a third seed without pauses. | Each needs one leader for longer than pauses allow. They had no planted pauses before either. |
+
 ## Four changes that came with the last fixes
 
 A second reader, a model, read these and ran none.

@@ -83,6 +83,7 @@ func TestABackupFileNeverHasTheSecret(t *testing.T) {
 	}
 }
 
+//suite:real It needs /proc/self/fd.
 func TestABackupReachesAStreamOrTheTargetOfALink(t *testing.T) {
 	t.Parallel()
 	s := shellWithAnswers(t, map[string]any{"/api/backup": stateWithSecret})

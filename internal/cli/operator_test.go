@@ -188,6 +188,8 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 
 // This checks only that the drain finishes. A transcript in package planner checks how long it
 // takes.
+//
+//suite:steady A new leader does not know that the drain began after the death, and waits.
 func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
 	c, s := startSix(t, 3)
 	c.Stores[5].Kill()

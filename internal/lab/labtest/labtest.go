@@ -156,9 +156,6 @@ func Binary(t testing.TB) string {
 // Program is the path of meridian, meridian-store or meridian-lab, built from this checkout.
 func Program(t testing.TB, name string) string {
 	t.Helper()
-	if Simulated {
-		return filepath.Join(SimulatedPrograms, name)
-	}
 	dir, err := Programs()
 	Must(t, err)
 	return filepath.Join(dir, name)
@@ -166,6 +163,9 @@ func Program(t testing.TB, name string) string {
 
 // Programs builds the programs once, and returns their directory.
 var Programs = sync.OnceValues(func() (string, error) {
+	if Simulated {
+		return SimulatedPrograms, nil
+	}
 	return Built("programs", func(dir string) error { return build(dir+"/", "./cmd/...") })
 })
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"go/ast"
 	"go/build"
@@ -29,6 +30,12 @@ type test struct {
 	// isSeeded says that it needs the seeded runtime, and so a second build of every dependency.
 	isSeeded bool
 	mark     mark
+	// isScene says that the processes which it starts can be simulated: see scenes.go.
+	isScene bool
+	// whyReal is the reason that its comment, or a helper's, gives for real processes.
+	whyReal string
+	// whySteady is the reason that its comment gives for members that do not pause.
+	whySteady string
 }
 
 func (t test) String() string { return t.dir + "/" + t.name }
@@ -75,7 +82,7 @@ var kindOfCall = map[string]kind{
 // listingCalls are those that print their mutant when a peer asks which mutants to build.
 var listingCalls = []string{"mutant.Caught", "mutant.EachCaught", "CaughtBy", "mutant.Binary"}
 
-var seededCalls = []string{"seeded.Build", "seeded.Replayed"}
+var seededCalls = []string{"seeded.Build", "seeded.BuildScenes", "seeded.Replayed"}
 
 // simulatorsDir holds only tests of the kind simulator.
 const simulatorsDir = "internal/lab/sim/"
@@ -132,6 +139,11 @@ func find(tree fs.FS, tags ...string) ([]test, error) {
 		if err != nil {
 			return nil, err
 		}
+		if _, err := fs.Stat(tree, path.Join(dir, scenesFile)); err != nil {
+			for i := range found {
+				found[i].isScene = false
+			}
+		}
 		tests = append(tests, found...)
 	}
 	return tests, nil
@@ -149,6 +161,7 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 		examples["Example"+example.Name] = example.Output != "" || example.EmptyOutput
 	}
 	calls := callGraph{}
+	whyReal := map[string]string{}
 	for _, file := range files {
 		for _, declaration := range file.Decls {
 			function, ok := declaration.(*ast.FuncDecl)
@@ -157,16 +170,15 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 			}
 			calls.add(function)
 			name := function.Name.Name
-			isTest := (testName.MatchString(name) && name != "TestMain") || examples[name]
-			if !isTest || function.Recv != nil {
-				continue
-			}
 			t := test{dir: dir, name: name}
-			t.mark, err = markOf(function)
-			if err != nil {
+			if err := t.readMarks(function.Doc); err != nil {
 				return nil, fmt.Errorf("%s: %w", t, err)
 			}
-			tests = append(tests, t)
+			whyReal[name] = cmp.Or(t.whyReal, whyReal[name])
+			isTest := (testName.MatchString(name) && name != "TestMain") || examples[name]
+			if isTest && function.Recv == nil {
+				tests = append(tests, t)
+			}
 		}
 	}
 	for i := range tests {
@@ -175,7 +187,9 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 			t.kind = simulator
 		}
 		t.isSeeded = dir == simulatorsDir+"seeded"
-		for call := range calls.reachedFrom(t.name) {
+		reached := calls.reachedFrom(t.name)
+		for call := range reached {
+			t.whyReal = cmp.Or(t.whyReal, whyReal[call])
 			t.kind = max(t.kind, kindOfCall[call])
 			if kindOfCall[call] == mutants || call == "mutant.Binary" {
 				t.declaresMutants = true
@@ -183,25 +197,35 @@ func testsIn(dir string, files []*ast.File) (tests []test, err error) {
 			t.sharesMutants = t.sharesMutants || slices.Contains(listingCalls, call)
 			t.isSeeded = t.isSeeded || slices.Contains(seededCalls, call)
 		}
+		t.isScene = t.canBeSimulated(reached)
 	}
 	return tests, nil
 }
 
-func markOf(function *ast.FuncDecl) (found mark, err error) {
-	if function.Doc == nil {
-		return "", nil
+func (t *test) readMarks(comment *ast.CommentGroup) error {
+	if comment == nil {
+		return nil
 	}
-	for _, line := range function.Doc.List {
+	for _, line := range comment.List {
 		name, isMark := strings.CutPrefix(line.Text, markPrefix)
 		if !isMark {
 			continue
 		}
-		if found != "" || !slices.Contains([]mark{smoke, long, quiet, alone}, mark(name)) {
-			return "", fmt.Errorf("%s: use one mark, of smoke, long, quiet and alone", line.Text)
+		word, reason, _ := strings.Cut(name, " ")
+		why := map[string]*string{realDirective: &t.whyReal, steadyDirective: &t.whySteady}[word]
+		if why != nil {
+			if reason == "" {
+				return fmt.Errorf("%s: give the reason on that line", line.Text)
+			}
+			*why = reason
+			continue
 		}
-		found = mark(name)
+		if t.mark != "" || !slices.Contains([]mark{smoke, long, quiet, alone}, mark(name)) {
+			return fmt.Errorf("%s: use one mark, of smoke, long, quiet and alone", line.Text)
+		}
+		t.mark = mark(name)
 	}
-	return found, nil
+	return nil
 }
 
 // callGraph holds the names that each function calls. Methods of the same name count as one.

@@ -8,7 +8,8 @@
 // its own, and starts the longest first, as many as the cores allow (see schedule.go). It tells a
 // test's kind from its source (see find.go), so there is no list of tests to keep.
 //
-// Any test can still be run with go test. See journal/quick-tests.md.
+// Most tests that start the programs run in simulated time (see scenes.go). Any test can still be
+// run with go test, and its processes are then real. See journal/quick-tests.md.
 package main
 
 import (
@@ -33,6 +34,10 @@ var (
 	list   = flag.Bool("list", false, "print each test with its kind, and run none")
 	race   = flag.Bool("race", false, "use the race detector, and leave out the simulators")
 	record = flag.Bool("record", false, "save what the tests took, and which seeds caught mutants")
+
+	allReal = flag.Bool("real", false, "run the scenes on real processes, not in simulated time")
+	oneSeed = flag.Uint64("seed", 0, "run the scenes on this seed only, and show what they print")
+	fresh   = flag.Int("fresh", 0, "run the scenes on this many random seeds, not the fixed three")
 )
 
 func main() {
@@ -77,13 +82,16 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 	})
 	if *race {
 		jobs = forRaceDetector(jobs)
+	} else if !*allReal {
+		jobs = simulate(jobs, chooseSeeds(*oneSeed, *fresh), took)
 	}
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("no test of the target %s matches %q", chosen, *only)
 	}
 	if *list {
 		for _, j := range jobs {
-			fmt.Printf("%s\t%s\t%s\t%s\t%.1f cores\n", j, j.kind, j.mark, j.wall, j.cores)
+			fmt.Printf("%s\t%s\t%s\t%s\t%.1f cores\t%s\n",
+				j, j.kind, j.mark, j.wall, j.cores, j.whyReal+j.seedNote())
 		}
 		return nil, nil
 	}
@@ -99,6 +107,7 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 		return nil, fmt.Errorf("go env GOFLAGS: %w", err)
 	}
 	r := &runner{dir: dir, cores: *cores, detectsRaces: *race, out: os.Stdout}
+	r.showsScenes = *oneSeed != 0
 	r.goFlags = strings.TrimSpace(string(goFlags))
 	began := time.Now()
 	if err := r.build(ctx, jobs); err != nil {

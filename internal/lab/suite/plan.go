@@ -40,6 +40,8 @@ type job struct {
 	// quotesOnly checks that the test's mutants still apply, and builds none.
 	quotesOnly   bool
 	detectsRaces bool
+	// seed is zero unless the test's processes are simulated.
+	seed uint64
 	// wall and cores are how long it is expected to run, and how many cores it needs meanwhile.
 	wall  time.Duration
 	cores float64
@@ -79,6 +81,10 @@ func plan(tests []test, chosen target, took timings, cores int) (jobs []job) {
 			jobs = append(jobs, job{test: t, quotesOnly: true, wall: time.Second, cores: minCores})
 		}
 	}
+	return longestFirst(jobs)
+}
+
+func longestFirst(jobs []job) []job {
 	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(b.wall, a.wall) })
 	return jobs
 }
@@ -121,4 +127,4 @@ func forRaceDetector(jobs []job) (kept []job) {
 func (j job) isQuiet() bool { return (j.mark == quiet || j.mark == alone) && !j.quotesOnly }
 
 // yields says that the job gets only the processor time that no other job wants.
-func (j job) yields() bool { return j.kind == simulator && j.mark != quiet }
+func (j job) yields() bool { return (j.kind == simulator || j.seed != 0) && j.mark != quiet }

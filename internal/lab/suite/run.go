@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // fewCollections starts the compiler and the linker so that they take about a fifth less time.
@@ -32,6 +34,8 @@ type runner struct {
 	dir          string
 	cores        int
 	detectsRaces bool
+	// showsScenes prints the output of a simulated scene even if it has passed.
+	showsScenes bool
 	// goFlags is the user's GOFLAGS.
 	goFlags string
 
@@ -58,10 +62,17 @@ const (
 
 func (r *runner) binary(dir string) string { return filepath.Join(r.dir, "tests", dir, "test") }
 
+func (r *runner) scenesDir() string { return filepath.Join(r.dir, "scenes") }
+
 // build compiles the tests of every package that has a job.
 func (r *runner) build(ctx context.Context, jobs []job) error {
 	dirsIn := map[string][]string{}
+	var scenes []string
 	for _, j := range jobs {
+		if j.seed != 0 {
+			scenes = append(scenes, "./"+j.dir)
+			continue
+		}
 		module, _, _ := strings.Cut(j.dir, "/")
 		if !slices.Contains(publicModules, module) {
 			module = "."
@@ -87,6 +98,11 @@ func (r *runner) build(ctx context.Context, jobs []job) error {
 	var builds errgroup.Group
 	builds.Go(func() error { return inTurn(".") })
 	builds.Go(func() error { return inTurn(publicModules...) })
+	if len(scenes) > 0 {
+		// This also compiles the dependencies of every other test that needs the seeded runtime.
+		scenes = slices.Compact(slices.Sorted(slices.Values(scenes)))
+		builds.Go(func() error { return seeded.BuildScenes(r.scenesDir(), scenes...) })
+	}
 	return builds.Wait()
 }
 
@@ -149,8 +165,11 @@ func (r *runner) run(ctx context.Context, j job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.outcomes = append(r.outcomes, o)
-	fmt.Fprintf(r.out, "%-5s %6.1f s %6.1f cpu-s  %s\n",
-		o.verdict, took.wall.Seconds(), took.cpu.Seconds(), j)
+	fmt.Fprintf(r.out, "%-5s %6.1f s %6.1f cpu-s  %s%s\n",
+		o.verdict, took.wall.Seconds(), took.cpu.Seconds(), j, j.seedNote())
+	if r.showsScenes && j.seed != 0 && o.verdict != failed {
+		fmt.Fprint(r.out, output)
+	}
 	if !j.quotesOnly {
 		for _, skip := range skipsIn(output) {
 			fmt.Fprintf(r.out, "\t%s\n", skip)
@@ -178,7 +197,11 @@ func (r *runner) execute(ctx context.Context, j job) (output string, took timing
 	if j.yields() {
 		timeout *= 3 // It may get hardly any processor time until all the others have ended.
 	}
-	cmd := exec.CommandContext(ctx, r.binary(j.dir), "-test.v", "-test.run=^"+j.name+"$",
+	binary := r.binary(j.dir)
+	if j.seed != 0 {
+		binary = filepath.Join(r.scenesDir(), filepath.Base(j.dir)+".test")
+	}
+	cmd := exec.CommandContext(ctx, binary, "-test.v", "-test.run=^"+j.name+"$",
 		"-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout))
 	cmd.Dir = j.dir
 	cmd.Stdout = log
@@ -195,6 +218,15 @@ func (r *runner) execute(ctx context.Context, j job) (output string, took timing
 	}
 	if j.width > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", j.width))
+	}
+	if j.seed != 0 {
+		// The name's length is fixed, since what a scene allocates decides when it collects.
+		disk := filepath.Join(os.TempDir(), fmt.Sprintf("meridian-scene%016x", rand.Uint64()))
+		if err := os.Mkdir(disk, 0o700); err != nil {
+			return "", took, err
+		}
+		defer os.RemoveAll(disk)
+		cmd.Env = seeded.SceneEnv(j.seed, disk)
 	}
 	// An interrupt ends the processes that the test has started, too.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -229,6 +261,8 @@ func judge(j job, output string, err error) verdict {
 		return failed
 	case j.kind == knownBug && strings.Contains(output, knownbug.AsExpected):
 		return stillShows
+	case j.seed != 0 && strings.Contains(output, "--- SKIP: "):
+		return failed // It may have missed something that only a real machine has.
 	case says("SKIP") && !j.quotesOnly:
 		return skipped
 	case says("PASS") || says("SKIP"):
@@ -263,6 +297,9 @@ func skipsIn(output string) (skips []string) {
 }
 
 func (j job) command() string {
+	if j.seed != 0 {
+		return fmt.Sprintf("go run ./internal/lab/suite -seed %d -run '^%s$' all", j.seed, j)
+	}
 	command := fmt.Sprintf("go -C %s test -count=1 -v -run '^%s$'", j.dir, j.name)
 	if j.detectsRaces {
 		command += " -race"

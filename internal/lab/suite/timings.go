@@ -19,7 +19,7 @@ const timingsHeader = "# Written by -record. " +
 // timing is what a test took. cpu includes the processes that it started.
 type timing struct{ wall, cpu time.Duration }
 
-// timings are keyed by test.String.
+// timings are keyed by job.timingName.
 type timings map[string]timing
 
 func readTimings(path string) (timings, error) {
@@ -46,7 +46,7 @@ func (took timings) updated(tests []test, outcomes []outcome) timings {
 	measured := maps.Clone(took)
 	for _, o := range outcomes {
 		if o.verdict != failed && !o.quotesOnly {
-			measured[o.String()] = o.took
+			measured[o.timingName()] = o.took
 		}
 	}
 	kept := timings{}
@@ -55,6 +55,9 @@ func (took timings) updated(tests []test, outcomes []outcome) timings {
 		isShort := timing.wall < worthKeeping && timing.cpu.Round(time.Second) <= maxQuickCPU
 		if isKnown && (!isShort || (t.kind != unit && t.kind != simulator)) {
 			kept[t.String()] = timing
+		}
+		if timing := measured[t.String()+simulatedSuffix]; t.isScene && timing.cpu >= worthKeeping {
+			kept[t.String()+simulatedSuffix] = timing
 		}
 	}
 	return kept

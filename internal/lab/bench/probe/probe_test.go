@@ -49,6 +49,7 @@ func watchFailover(t *testing.T, binary string, enough func(Moment) bool) Report
 	return report
 }
 
+//suite:real P5 keeps a scene on real processes.
 func TestASoundLeaderPasses(t *testing.T) {
 	t.Parallel()
 	r := watchFailover(t, "", func(m Moment) bool {

@@ -80,6 +80,8 @@ func TestTheExamplesRunAgainstARealCluster(t *testing.T) {
 }
 
 // Each client knows one address, and that process is among those that fail.
+//
+//suite:real P8 keeps a scene on real processes.
 func TestClientsRideThroughEveryLossWithoutAnError(t *testing.T) {
 	group := labtest.Start(t, cluster.Config{Relays: 1})
 	ctx, stop := context.WithCancel(labtest.Context(t))
@@ -136,6 +138,7 @@ func TestClientsRideThroughEveryLossWithoutAnError(t *testing.T) {
 	}
 }
 
+//suite:real P2 keeps a scene on real processes.
 func TestARequestWaitsForAMajorityUntilItsContextEnds(t *testing.T) {
 	group := labtest.Start(t, cluster.Config{})
 	c := dial(t, group.Addrs())

@@ -61,6 +61,7 @@ func asFunction(t *testing.T, example string) string {
 	return "func() error {\n" + body + "return nil\n}"
 }
 
+//suite:real It builds programs.
 func buildExamples(t *testing.T, root string, examples map[string]string) (binary string) {
 	source, err := os.ReadFile("testdata/examples.go.txt")
 	labtest.Must(t, err)

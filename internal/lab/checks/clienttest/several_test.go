@@ -20,6 +20,8 @@ import (
 // Callers ask for runs of all sizes, and some give up early, while leaders and a relay fail. The
 // record checks P1 for every timestamp of every run. The cluster uses TLS, so the clients that are
 // pinned to the relays get nothing without a proof.
+//
+//suite:real P1 keeps a scene on real processes.
 func TestSeveralTimestampsKeepThePromiseThroughFailures(t *testing.T) {
 	group := labtest.Start(t, cluster.Config{Relays: 2, TLS: true})
 	record := new(runRecord)

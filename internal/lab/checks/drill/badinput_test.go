@@ -41,6 +41,7 @@ func openTso(
 	return tso, members.Header.ClusterId
 }
 
+//suite:real A flood must be able to take a member's processor time.
 func TestABadClientHurtsOnlyItself(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{})
 	bystander := startTraffic(t, stockClient(t, c))

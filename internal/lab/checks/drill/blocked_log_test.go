@@ -14,6 +14,8 @@ import (
 
 // logToPipe makes a node's log a pipe that is never read, before that node starts. Closing the
 // result takes the pipe's only reader away.
+//
+//suite:real It needs the kernel's pipes, which fill.
 func logToPipe(t *testing.T, n *cluster.Node) *os.File {
 	labtest.Must(t, syscall.Mkfifo(n.LogPath(), 0o600))
 	reader, err := os.OpenFile(n.LogPath(), os.O_RDONLY|syscall.O_NONBLOCK, 0)

@@ -141,6 +141,8 @@ var errOverShare = errors.New("the greedy gateway took more than its share")
 
 // checkGreedyGateway floods eight sessions with the largest requests. Together they must get no
 // more than the 64 million timestamps a second that one identity may have.
+//
+//suite:real Its callers run flat out, which is real load.
 func checkGreedyGateway(t *testing.T, c *cluster.Cluster) error {
 	ctx, stop := context.WithCancel(labtest.Context(t))
 	defer stop()

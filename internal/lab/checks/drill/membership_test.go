@@ -68,6 +68,7 @@ func startAsPrinted(t *testing.T, n *cluster.Node, command string) {
 	labtest.Must(t, n.Start())
 }
 
+//suite:real Its callers run flat out, which is real load.
 func TestEveryMemberIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Relays: 1, Stores: 1})

@@ -138,6 +138,7 @@ func (p *placed) keepAppending(valueBytes int) {
 	}()
 }
 
+//suite:real Its callers run flat out, which is real load.
 func TestARangeThatIsOnlyAppendedToIsNotSplitForHeatAgainAndAgain(t *testing.T) {
 	p := startPlaced(t, cluster.Config{Stores: 6})
 	p.keepAppending(10)
@@ -147,6 +148,7 @@ func TestARangeThatIsOnlyAppendedToIsNotSplitForHeatAgainAndAgain(t *testing.T) 
 	}
 }
 
+//suite:real Its callers run flat out, which is real load.
 func TestABulkLoadSpreadsWhileItIsWritten(t *testing.T) {
 	p := startPlaced(t, cluster.Config{Stores: 8, Racks: 4}, "split_bytes=1MB")
 	p.keepAppending(500)

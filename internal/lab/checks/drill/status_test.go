@@ -203,6 +203,7 @@ func (d *statusDrill) awaitCounts(served, unavailable, unknown int) statusJSON {
 	})
 }
 
+//suite:real P9 keeps a scene on real processes.
 func TestStatusPromisesNothingOnceTwoOfThreeStorageNodesAreKilled(t *testing.T) {
 	d := startStatusDrill(t, 3, 6)
 	d.Stores[0].Kill()

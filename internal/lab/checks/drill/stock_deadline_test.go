@@ -40,6 +40,7 @@ func (c *expiresOnceQueued) Err() error {
 	return context.DeadlineExceeded
 }
 
+//suite:real Its callers run flat out, which is real load.
 func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
 	t.Parallel()
 	client := openPD(t, stock.PD)

@@ -72,6 +72,7 @@ func TestAStockClientKeepsItsKeysThroughSplitsAndDeaths(t *testing.T) {
 	}
 }
 
+//suite:real It runs the lab's own command bench.
 func TestTheBankRunsWithAGatewaysCertificate(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})

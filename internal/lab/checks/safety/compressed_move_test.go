@@ -22,6 +22,8 @@ func paddedStatement(to []byte, row int) []byte {
 // A copy's first deadline comes from the range's size on the disk, which is compressed. The copy is
 // sent, and paced, as it was written. Every setting here is the default. The range reports less
 // than split_bytes, and its copy takes 98 s at its rate of 20 MB/s, which is past that deadline.
+//
+//suite:real It moves gigabytes.
 func TestANodeWhoseRowsCompressWellCanBeDrained(t *testing.T) {
 	labtest.Heavy(t)
 	s, gateway := startWithRowRange(t)
@@ -47,6 +49,8 @@ func TestANodeWhoseRowsCompressWellCanBeDrained(t *testing.T) {
 }
 
 // A node dies, and four such ranges share the default budget of the node that replaces it.
+//
+//suite:real P6. It moves gigabytes.
 func TestRangesWhoseRowsCompressWellAreRepaired(t *testing.T) {
 	labtest.Heavy(t)
 	const (

@@ -27,6 +27,7 @@ func eachEntry(t *testing.T, n *cluster.Node, visit func(path string, mode fs.Fi
 	}))
 }
 
+//suite:real Each process must have its own umask.
 func TestOtherUsersCannotReadAServersFiles(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0o022))
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 1, Ranges: 1})

@@ -136,7 +136,9 @@ func TestAStorageNodeThatCannotReachTheLeaderReportsThroughAFollower(t *testing.
 			break
 		}
 		// A new leader does not know of the request, and the command then says to ask again.
-		if labtest.Status(t, c, leader).Term == term {
+		// It says so too until the range has reported to it.
+		isTooEarly := strings.Contains(string(out), "has accepted no report of it yet")
+		if !isTooEarly && labtest.Status(t, c, leader).Term == term {
 			t.Fatalf("%v: %s", err, strings.TrimSpace(string(out)))
 		}
 	}

@@ -359,6 +359,7 @@ func TestHungNodeAndItsCloneAreNotBothMajorities(t *testing.T) {
 	s.write("x", winners[0], "after")
 }
 
+//suite:real P7. Its callers run flat out, which is real load.
 func TestHungNodeWakesUnderLoadAfterItsCloneHasStarted(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "before")

@@ -24,6 +24,8 @@ import (
 )
 
 // peakMegabytes is the most memory that a process has ever had.
+//
+//suite:real It measures a process's memory.
 func peakMegabytes(t *testing.T, n *cluster.Node) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid()))
 	labtest.Must(t, err)

@@ -16,6 +16,8 @@ import (
 
 // The thief answers truly, and demands the longest pause each time. A gateway that is at the thief
 // must get timestamps from others meanwhile, at the first attempt.
+//
+//suite:real The thief must win the gateway by being quicker than a member.
 func TestAGatewayIsServedElsewhereWhileItsRelayPausesIt(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{TLS: true})
 	awaitPasses(t, c)

@@ -29,6 +29,8 @@ var (
 // A thief offers each node random copies, and then sends random messages of every kind, about
 // those ranges and about real ones. Most fields are plausible, so that they get past the first
 // checks. No node may die of it, then or at its next start.
+//
+//suite:real Its callers run flat out, which is real load.
 func TestRandomCopiesAndMessagesKillNoStorageNode(t *testing.T) {
 	s := newForgerScene(t)
 	var liars sync.WaitGroup

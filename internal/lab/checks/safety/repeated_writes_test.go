@@ -195,6 +195,8 @@ func TestASwapThatTookEffectIsNotReportedAsRefused(t *testing.T) {
 
 // Killing a node may cost time, but never a right answer. Each key here has one writer, so a swap
 // from the value that it has just read can only succeed, or end in an error.
+//
+//suite:real P4. Its callers run flat out, which is real load.
 func TestASwapIsNotAnsweredWronglyWhenItsLeaderIsKilled(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "0")

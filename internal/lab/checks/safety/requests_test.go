@@ -147,6 +147,8 @@ func TestOnePrewriteKillsNoReplica(t *testing.T) {
 }
 
 // Each heartbeat rewrites the lock with its value, so these outgrow one turn's batch.
+//
+//suite:real It reads a process's memory from /proc.
 func TestHeartbeatsOfALargeLockSurviveACrash(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true, AdmitsClientGo: true})

@@ -191,6 +191,7 @@ func TestTimestampsOutlastTheStorageNodesUntilAMemberFailsToo(t *testing.T) {
 	}
 }
 
+//suite:steady It needs two renewals within one term.
 func TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers(t *testing.T) {
 	s := startKept(t, 3, true)
 	leader := labtest.Leader(t, s.Cluster)

@@ -179,6 +179,8 @@ func TestOneReportEndsNoRouteAndDestroysNoSurvivor(t *testing.T) {
 }
 
 // The stolen certificate is that of a node which has a replica of every range.
+//
+//suite:steady Each new leader begins its waits anew.
 func TestAReplicaCannotChangeARouteOnItsOwnWord(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})
@@ -232,6 +234,8 @@ func TestAReplicaCannotChangeARouteOnItsOwnWord(t *testing.T) {
 }
 
 // A lie about keys that have no route gets in, if their true ranges cannot report for some seconds.
+//
+//suite:steady Each new leader begins its waits anew.
 func TestAFalseRouteDestroysNothingAndCanBePurged(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})

@@ -20,6 +20,8 @@ import (
 
 // inOwnMountNamespace runs the test again in a mount namespace of its own, and returns true
 // only in there.
+//
+//suite:real It needs the kernel's mounts.
 func inOwnMountNamespace(t *testing.T) bool {
 	const inside = "MERIDIAN_TEST_OWN_MOUNTS"
 	if os.Getenv(inside) != "" {

@@ -29,6 +29,7 @@ func giveVMClock(t *testing.T, n *cluster.Node) (raiseGeneration func()) {
 	}
 }
 
+//suite:real Each process must have its own machine.exitAsPutBack.
 func TestAProcessWhoseVMIsPutBackExitsAndStartsAsAfterAReboot(t *testing.T) {
 	t.Parallel()
 	c := labtest.New(t, cluster.Config{Members: 3, Stores: 3})

@@ -100,6 +100,8 @@ func TestAGatewayHoldsItsSnapshotThroughARelayAndAFailoverUntilItDies(t *testing
 
 // One gateway has died after committing its primary key. Another renews its locks for ever. A
 // storage node is dead, and a backup holds the safe point for a while.
+//
+//suite:steady Beside a dead node, a search for locks needs one leader for long.
 func TestTheClusterResolvesLocksBeforeItCollects(t *testing.T) {
 	t.Parallel()
 	withAndWithoutTLS(t, func(t *testing.T, c *cluster.Cluster) {

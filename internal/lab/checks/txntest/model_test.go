@@ -147,6 +147,7 @@ func TestOneKeyCalls(t *testing.T) {
 	}
 }
 
+//suite:real Its callers run flat out, which is real load.
 func TestContendedTransfersKeepTheTotal(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, c *cluster.Cluster) {
 		ctx := labtest.Context(t)

@@ -155,8 +155,11 @@ func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
 		return err
 	}))
 	labtest.Must(t, db.Put(t.Context(), []byte("a"), nil))
+	// Once its only keeper is revoked, a pause of the member stops the timestamps.
+	before, err := db.Begin(t.Context())
+	labtest.Must(t, err)
 	// That is the only keeper of the roll, and it may be cut off before it has stored this.
-	_, err := operate(t, c,
+	_, err = operate(t, c,
 		"cert", "revoke", "--role", "store", "--name", c.Stores[0].Name, "--yes")
 	if err != nil && !strings.Contains(err.Error(), "are in force, but") {
 		t.Fatalf("the revocation ends with: %v", err)
@@ -164,7 +167,7 @@ func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
 	labtest.Await(t, func() error {
 		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := db.Get(brief, []byte("a")); refusal.Load() == nil {
+		if _, err := db.Snapshot(before.StartTS()).Get(brief, []byte("a")); refusal.Load() == nil {
 			return fmt.Errorf("the revoked node is still called: %v", err)
 		}
 		return nil

@@ -8,24 +8,21 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-// ScenesTag is the build tag under which a package's tests link package simos.
-const ScenesTag = "simos"
-
-// BuildScenes compiles the tests of pkg so that the processes which they start are simulated, by
-// package simos. It writes the binary, and Go's edited files beside it.
-func BuildScenes(binary, pkg string) error {
+// BuildScenes compiles the tests of some packages so that the processes which they start are
+// simulated, by package simos. It puts them in dir, each as NAME.test, with Go's edited files.
+func BuildScenes(dir string, pkgs ...string) error {
 	edits, err := editsOfRuntime()
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(binary), 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	overlay, err := mutant.WriteOverlay(filepath.Dir(binary), edits)
+	overlay, err := mutant.WriteOverlay(dir, edits)
 	if err != nil {
 		return fmt.Errorf("editing Go's runtime: %w", err)
 	}
-	return compile(binary, pkg, overlay, "-tags="+ScenesTag, "-ldflags=-w -checklinkname=0")
+	return compile(dir+"/", pkgs, overlay, "-tags=simos", "-ldflags=-w -checklinkname=0")
 }
 
 // PausesMembers says whether the members of a scene pause at random on this seed.

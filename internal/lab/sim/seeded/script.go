@@ -103,7 +103,7 @@ var buildThisPackage = sync.OnceValues(func() (string, error) {
 		if err != nil {
 			return fmt.Errorf("editing Go's runtime: %w", err)
 		}
-		return compile(filepath.Join(dir, "seeded.test"), pkg, overlay)
+		return compile(filepath.Join(dir, "seeded.test"), []string{pkg}, overlay)
 	})
 	return filepath.Join(dir, "seeded.test"), err
 })

@@ -21,10 +21,11 @@ import (
 // simulated runs the calling test again as a scene, and returns what that prints.
 func simulated(t *testing.T, seed uint64) (string, error) {
 	dir, err := labtest.Built("simos-selftest", func(dir string) error {
-		return seeded.BuildScenes(filepath.Join(dir, "test"), "./internal/lab/sim/simos/selftest")
+		return seeded.BuildScenes(dir, "./internal/lab/sim/simos/selftest")
 	})
 	labtest.Must(t, err)
-	cmd := exec.Command(filepath.Join(dir, "test"), "-test.run="+labtest.Pattern(t.Name()))
+	binary := filepath.Join(dir, "selftest.test")
+	cmd := exec.Command(binary, "-test.run="+labtest.Pattern(t.Name()))
 	cmd.Env = seeded.SceneEnv(seed, t.TempDir())
 	output, err := cmd.CombinedOutput()
 	return string(output), err

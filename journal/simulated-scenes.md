@@ -1,0 +1,72 @@
+# Whole clusters in simulated time
+
+**Problem.** 592 tests ran real processes on the wall clock, and took 65% of the suite's processor time. A leader that is 20 ms late is
+replaced, so a crowded machine caused elections at moments that nobody could repeat. CI refused two of five submissions, each for one such test.
+
+**Choice.** The suite runs those tests, unchanged, on a small Linux in memory (`internal/lab/sim/simos`). It sits below Go's package `syscall`,
+on [the seeded runtime](storage-simulator.md). Each test runs on three fixed seeds, and on the third its members pause at random.
+
+**Result.** About 410 tests moved. A failure replays from its seed. The pauses found one bug, two tests that assumed a lasting leader, and
+several waits that begin again with each leader.
+
+## Where to put the seam
+
+| option | the product | what runs | a new system call |
+|---|---|---|---|
+| A prototype rewrote the source before each build. | 20 files edited by a script | Stand-ins for the sockets of the frontend and the client, with one loop. 372 of 460 tests passed. | It hangs, or is not noticed. |
+| The same, with tagged twins of those files. Not built. | About ten twins, to be kept in step through a redesign of the sockets | The same. | It needs a lint rule. |
+| **Hook `syscall.RawSyscall6` and the network poller.** | One twin: `machine.PaceCollector` | All that ships: `recvmmsg`, the BPF program, the timerfd, `exec.Command`, signals and `main`. | It ends the scene, with its number and a stack. |
+
+The last has about 1,900 lines, against the prototype's 800. Its price is 35 more edits of Go's standard library, and some `go:linkname`.
+A new release of Go that rewrites one of the quoted lines fails the build, and names it.
+
+Every seeded build has these edits, and an environment variable turns them on. So the scenes share their compiled dependencies with the other simulators.
+
+## What went wrong on the way
+
+- **`fcntl` goes round package `syscall`.** `os.NewFile` asked the real kernel about the client's timerfd, took it for a blocking file, and the client never retried.
+  Four tests hung, and I first suspected the client's search for keys.
+- **The seeded runtime hashed all pointers alike,** so that no map's order depends on addresses. Go splits a map's table at about 1,000 keys, and
+  with equal hashes it splits until memory runs out. Each object now gets a byte that counts allocations, and its pointers hash by that.
+- **A collection wakes its caller a varying number of times,** and each wake-up draws from the seeded stream. So the stream is put back afterwards. Collections begin
+  after a count of allocated bytes, since they empty pools, and a new map draws a number too. These were precautions: I saw no run diverge.
+- **Package-level variables are shared.** Seven must differ, among them the environment and the log. Go's scheduler exchanges them when it turns to another process.
+  That took 60 lines, and no edit of the product.
+- **Errors would have made tests vacuous.** `Node.Usage` counts what it cannot read as zero, so a bound on memory would always hold. Whatever is missing therefore ends the scene,
+  and a scene that skips itself fails.
+
+## Cost
+
+These are processor seconds on a 32-core VM whose load average was 100 to 800, so they are high, and rough.
+
+| | prototype | this |
+|---|---|---|
+| About 220 tests that both ran, on seed 1. The prototype was timed on another day. | 315 | 553 |
+| All 412, on a seed with pauses | | 1,219 |
+
+The profile is flat: TLS, JSON and the parsing of command lines lead it, and package `simos` is about 1%. Each simulated host has four cores, and so three loops, where the prototype had one.
+**Three seeds therefore cost nearly as much processor time as one real run did,** which was about 4,100 s for 364 of them. I had expected less. The gain for the schedule is that they never wait,
+and can run at the lowest priority, in the time that the real tests leave idle.
+
+Callers that run flat out make the simulation slower than real time, since each round trip takes only 300 µs: three such tests passed 90 s. They stay real, where they also meet true concurrency.
+
+## What the pauses found
+
+| test | cause | outcome |
+|---|---|---|
+| `TestCommandsConvertManyPagesThroughAFailure` | [A bug](bugs/convert-blames-another-run.md). | Fixed. |
+| `TestAStorageNodeThatCannotReachTheLeaderReportsThroughAFollower`, `TestARevokedStorageNodeIsNotCalled` | They assumed that no pause comes at one moment. | [Mended](replaced-tests.md#scenes-in-simulated-time). |
+| `TestDrainBegunJustAfterAnotherNodeDied` | A leader that took over without a handoff does not know that the drain began after the death. So the drain waits for `repair_wait`, and not 18 s. | Steady. |
+| `TestOneKeysVersionsAreNotSplitForEver` | A range stayed unrepaired for 100 s, with a new leader about every 5 s. | Steady. |
+| `TestTheClusterResolvesLocksBeforeItCollects`, `TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` | With such short terms, garbage was not collected beside a dead node, and `status` named no old lock, for two minutes. | Steady. |
+| `TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers` | It counts renewals within one term. | Steady. |
+
+*Steady* means `//suite:steady`: no pauses. Those waits cost time and no right answer, but **repair and garbage collection can starve while leaders change every few seconds.** That is not fixed.
+
+Pauses that come in spells, with calm between them, would have let those tests pass without a mark. I kept the harsher rule, since spells would leave most moments of a long scene without an election.
+
+## What is left
+
+- A change to the product changes what each seed does. So a scene that fails on a few seeds in a hundred can still fail a later commit, though it then fails every time. `-fresh` looks for those.
+- About 50 tests need a build at format level 1 or of an old release, and stay real.
+- Mutants that scenes catch run on real processes.
