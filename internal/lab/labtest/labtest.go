@@ -192,11 +192,18 @@ func build(output, packages string, flags ...string) error {
 func Root() (string, error) { return findRoot() }
 
 var findRoot = sync.OnceValues(func() (string, error) {
-	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := os.Getwd()
 	if err != nil {
-		return "", fmt.Errorf("go env GOMOD: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	// A simulated scene could not ask the go command.
+	for ; ; root = filepath.Dir(root) {
+		if _, err := os.Stat(filepath.Join(root, "go.work")); err == nil {
+			break
+		} else if root == filepath.Dir(root) {
+			return "", fmt.Errorf("run this inside the checkout: %w", err)
+		}
+	}
 	// go test caches a result until a file that the test itself looked at changes. It cannot see
 	// the sources that are read by a compiler which the test starts. Listing their directories here
 	// makes a change to any of them invalidate the cached result.
