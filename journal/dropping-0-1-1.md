@@ -2,8 +2,8 @@
 
 **Summary.** Release 0.2.0 could run beside 0.1.1, and paid for that with a second scheme of proofs
 in the client, the frontend and the member. We deleted it, and now refuse servers of 0.1.1. Level 1
-is still served, so every old disk and backup opens as before. The product lost 1,215 lines and gained
-240. The tests and the lab lost 1,397 and gained 286.
+is still served, so every old disk and backup opens as before. The product lost 1,229 lines and
+gained 265. The tests and the lab lost 1,420 and gained 436.
 
 ## The options
 
@@ -33,7 +33,8 @@ We built only the last.
   stops, so a rolling upgrade ends at its first step and harms nothing. Otherwise the new leader
   tells the old member to stop. Both use the existing means for a mismatch and a refusal.
 - **Relays** that do not ask for the leader's clock are refused in the Hello.
-- **Storage nodes** that read only level 1 are refused by the coordinator, at any level.
+- **Storage nodes** that read only level 1 are refused by the coordinator, at any level. They log
+  that, and go on trying.
 - **Gateways cannot be refused.** We had planned to know one by its Hello, which asks for a pass and
   nothing else. But the published test vector had that very Hello, so a client that follows the
   documents may send it. Members give such a gateway right answers. It is sent a useless pass, so
