@@ -1493,3 +1493,19 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 | `TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff`, `TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk` | The restore must be refused, and goes on once some of those nodes are started. | For the data, yes. The second no longer checks which command `status` prints. |
 | `TestASuspendedPairWaitsForItsWitnessAfterARestore`, `TestADrainedNodeStillExposesAnOldDiskAfterARestore`, `TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore` | They run at format level 1. With a roll, their restore is now refused. | The same steps and assertions, but **no longer at level 2.** |
 | Tests and scenarios in which half of the keepers are away and return, such as `TestRemovedMajorityIsTakenBackAfterARestore`, `TestNodeRemoveSparesTheMajorityOfARangeThatHasNoRoute`, `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and `TestPDsHTTPAPIGivesNoRouteFromBeforeARecovery` | They pass `--ignore-store` for those nodes, which is the one way left to reach their scenes. | The assertions are the same. No range waits for an ignored node as a witness. |
+
+## Changes that shortened CI
+
+[These](ci-in-twelve-minutes.md) changed how tests are built and started. No test was deleted or renamed. The model that made them wrote the last column, and nobody else has checked it yet.
+
+| tests | what changed | as strict? |
+|---|---|---|
+| `TestSimulatorCatchesMutants`, `TestStrainedSimulatorCatchesMutants`, the mutants of `TestSimulatorWithAnAilingNode` | Their three loops are now `expectVerdict`, which tries a kept seed first. | Yes. The kept seed counts only if it is among those that the search would try. |
+| `TestEachMissingRuleIsCaught`, and each `mutant.Caught` whose test uses `eachSeed` or `runStorms` | The mutant's process first runs the kept seed alone. | Yes. That run counts only if a line names both the harm and a seed, and the seed is within the storm's own. Controls run all seeds. |
+| Every `mutant.Caught` | Under the suite, the switchable mutants of a directory share one build, where those of one test did. | Yes. One mutant is switched on at a time. |
+| Every `mutant.Binary` | Under the suite, switchable mutants of a directory share one `meridian-lab`, which a script starts with the switch set. | Yes. Each edited function has one more comparison. A mutant that the shared build lacks gets its own. |
+| Those of `clienttest` | They use the shared `meridian-lab`, and do not each link one. | Yes. It is the same program. |
+| Those that run an earlier release | The release is built without `-trimpath` and debugging information. | Yes. |
+| The Spin models | A search that ends within 6 s is compiled by tcc, and has smaller tables. Any other is run as before. | Yes. A search that meets the smaller depth is repeated. All 293 verdicts are the same, and so were the 76 counts of states that we compared. |
+| Tests that need the seeded runtime, or were recorded at over 1 CPU-second or 10 s | They are in `make faults`. `make test` runs no linter, and builds without cgo. | CI runs them all, and the linters, with cgo as before. **`make test` checks much less.** |
+| The dashboard's and the Python client's tests, the linters and Spin | They run beside the suite, and not before it. | Yes, with more contention. |

@@ -114,11 +114,12 @@ func runTarget(ctx context.Context, chosen target) ([]outcome, error) {
 		return nil, err
 	}
 	fmt.Printf("built the tests in %.0f s\n", time.Since(began).Seconds())
-	runAll(ctx, jobs, *cores, func(j job) { r.run(ctx, j) })
+	ends := runAll(ctx, jobs, *cores, func(j job) { r.run(ctx, j) })
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("interrupted after %d of %d tests", len(r.outcomes), len(jobs))
 	}
-	fmt.Printf("\n%s took %.0f s on %d cores\n", chosen, time.Since(began).Seconds(), *cores)
+	fmt.Printf("\n%s\n", ends)
+	fmt.Printf("%s took %.0f s on %d cores\n", chosen, time.Since(began).Seconds(), *cores)
 	if *record {
 		return r.outcomes, took.updated(tests, r.outcomes).write(timingsFile)
 	}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -13,7 +15,7 @@ import (
 // Most tests of real processes wait, so many run at once: as many as their expected load fits the
 // cores. Simulators fill the same cores a second time, at the lowest priority, so that they use the
 // idle time and delay nobody. The quiet tests come last, when all of that has ended.
-func runAll(ctx context.Context, jobs []job, cores int, run func(job)) {
+func runAll(ctx context.Context, jobs []job, cores int, run func(job)) (ends groupEnds) {
 	without := func(drop func(job) bool) []job {
 		return slices.DeleteFunc(slices.Clone(jobs), drop)
 	}
@@ -21,11 +23,26 @@ func runAll(ctx context.Context, jobs []job, cores int, run func(job)) {
 	yielding := without(func(j job) bool { return !j.yields() })
 	quietOnes := without(func(j job) bool { return !j.isQuiet() })
 
+	began := time.Now()
+	runUntil := func(ended *time.Duration, jobs []job) {
+		fill(ctx, jobs, cores, run)
+		*ended = time.Since(began)
+	}
 	var both sync.WaitGroup
-	both.Go(func() { fill(ctx, ordinary, cores, run) })
-	both.Go(func() { fill(ctx, yielding, cores, run) })
+	both.Go(func() { runUntil(&ends.ordinary, ordinary) })
+	both.Go(func() { runUntil(&ends.yielding, yielding) })
 	both.Wait()
-	fill(ctx, quietOnes, cores, run)
+	runUntil(&ends.quiet, quietOnes)
+	return ends
+}
+
+// groupEnds says when the last job of each group ended, which shows what bounds a run.
+type groupEnds struct{ ordinary, yielding, quiet time.Duration }
+
+func (e groupEnds) String() string {
+	return fmt.Sprintf("ordinary tests ended after %.0f s, simulations after %.0f s, "+
+		"and quiet tests after %.0f s",
+		e.ordinary.Seconds(), e.yielding.Seconds(), e.quiet.Seconds())
 }
 
 // fill starts each job as soon as there are cores for it. One that needs more than there are runs
