@@ -1,4 +1,88 @@
 # Continuous integration in twelve minutes
 
 **Summary.** `.ci/run` took 25 minutes on 32 cores. Much of that was work done more than once: builds of
-mutants, builds of releases, searches for a seed, and C compilers for tiny models. Each is now done once, or cheaply.
+mutants and of releases, searches for a seed, and an optimizing C compiler for tiny models. Each is now done
+once, or cheaply, and nothing runs before the suite but one build. These changes alone do not reach twelve
+minutes: the real processes and the quiet tests bound the schedule, and the quiet tests are as long as they were.
+
+## The problem
+
+The recorded tests took 20,500 CPU-seconds, and a replay of the scheduler gave 807 s for the ordinary tests,
+375 s for the simulators beside them, and then 260 s for the quiet ones. The other 430 s were in no record.
+With an empty cache, they held this:
+
+| before the first test | CPU-seconds |
+|---|---|
+| `go build ./...`, which also linked every program | 510 |
+| `go vet`, five times | 258 |
+| staticcheck, and its own build | 423 |
+| the public modules, at their own versions | 62 |
+| the tests' binaries | 225 |
+| Spin, 293 searches | not measured in full; gcc alone took up to 9 s for each |
+
+Tests then compiled every dependency again for the seeded runtime (about 250), and for each release.
+
+**Every figure here is from one run on a machine that other builds saturated,** with a load of 100 to 1,000. The
+same work takes more CPU-seconds there than in the record, so a gain against the record is understated.
+
+## What each change gained by itself
+
+The replay is a calculation. It scales each test's recorded time by the change in its CPU-seconds.
+
+| change | CPU-seconds before | after | the replayed schedule |
+|---|---|---|---|
+| One build for all mutants of a directory: 86 tests | 2,329 recorded | 1,419 | ordinary 807 to 777 s |
+| of those, the storage node's 20 | 842 recorded | 301 | 807 to 784 s |
+| of those, placement's 8 | 270 recorded | 78 | 807 to 799 s |
+| One `meridian-lab` for torture's mutants: `TestTortureCatchesMutants` | 496 recorded | 265 | see below |
+| Kept seeds: `TestEachMissingRuleIsCaught` | 530 | 225 | |
+| Kept seeds: `TestEachMissingSafeguardIsCaught`, whose first run also built | 213 | 7 | |
+| Kept seeds: the storage node's two tests, 15 seeds in place of 540 | 1,057 recorded | about 90, calculated | with the first, simulators 375 to 169 s |
+| Spin's short searches by tcc | about 2,000, guessed from a few | 864 | not in the replay |
+| `go vet` once, with both tags | 258 | about 175, calculated | not in the replay |
+| The compiler without collections: the planner | 5.5 | 4.5 | not in the replay |
+| The compiler without debugging information: the planner, at `GOGC=400` | 4.9 | 4.3 | not in the replay |
+| `clienttest` links no program in each of its 31 tests and each mutant's run | 7 to 10 each | not measured | |
+| Releases share the checkout's compiled dependencies | up to 400 each, from an empty cache | not measured | not in the replay |
+| The linters, Spin and the browser run beside the suite | the same | the same | their time leaves the start |
+
+The first test of a directory pays for the shared build. So `TestTortureCatchesPaymentsThatStop` rose from 184 to 343
+CPU-seconds, and torture's gain is small. The two tests of `txntest` that we ran took more than their record, and we did not find out why.
+
+## Options
+
+**Seeds.** A seed in the source would go stale with each change, and fail the test. A seed in Go's cache would be missing
+in a fresh clone, which is where CI runs. So they are in a file, as a hint. A stale one costs one run.
+
+**Builds of mutants.**
+
+| option | outcome |
+|---|---|
+| **The suite names the tests that may share a build** | Chosen. No test changed, and `go test` works as before. |
+| No inlining (`-gcflags=-l`) | It shortens a compile from 4.3 to 2.7 s. But tests that count allocations would fail for the wrong reason. |
+| `-linkmode=internal` | The program does not start: a symbol of zstd is undefined. |
+| No cgo anywhere | A link of the storage node's tests takes 2.7 s, and not 4.4 s. But Pebble's memory moves to Go's heap, and the tests of memory were not run that way. Only `make test` does it. |
+
+**Spin.** For a small search of `group`, gcc takes 7.9 s at `-O1`, 5.1 s at `-Og` and 3.8 s at `-O0`, and the search 1 s. tcc takes 0.06 s.
+But a large search takes 31 s from tcc and 14 s from gcc. So tcc's gets 6 s, and then gcc's runs. A wrong guess: huge pages for
+the verifier's 660 MB made it slower, 1.9 s against 1.1 s.
+
+**The quiet tests were left as they are.** The plan was to run torture's parts side by side. They already do: two layouts of zones, and two
+sets of ordinary faults. A run for each fault would need 36 cores for the layout 2+2+1 alone, and payments
+[starve on saturated cores](flaky-tests.md#payments-beside-a-lost-zone). It would also no longer deal one fault after another to one cluster.
+The quiet tests other than the zones' reserve 3,160 core-seconds, so they cannot end in less than 99 s, and they take 110 s.
+
+They leave two thirds of the machine idle, about 5,600 core-seconds. Letting the simulations run on beside them, at idle priority, would save
+as long as the simulations outlast the ordinary tests, which the suite now prints. We did not try it: it needs the whole machine to show whether it makes them flaky.
+
+## `make test` on two cores
+
+Ten minutes are 1,200 CPU-seconds. From an empty cache, the linters take 680 and the first build 510.
+
+| what it held | tests | CPU-seconds |
+|---|---|---|
+| No linter, no cgo, and no test that was recorded at over 3 CPU-seconds | 2,068 | 2,148 |
+| Nor the seeded runtime, nor a test over 1 CPU-second; one go command builds many packages | 1,503 | 1,080 |
+
+Of the second, 354 were the tests, and the rest were builds. The cost is that `make test` has none of the scripted tests of the
+storage node and of placement, and no storm. We had guessed that moving the long tests would be enough.
