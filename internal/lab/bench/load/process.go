@@ -76,6 +76,25 @@ func collectOnlyWhenFull() {
 	debug.SetGCPercent(-1)
 }
 
+// touchHeap makes the first touch of the memory that the heap will grow into before its next
+// collection. In a virtual machine, that of one huge page stopped a worker for about 4 ms.
+func touchHeap() {
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	goal := heap[0].Value.Uint64()
+	const pieceBytes = 64 << 10 // Small pieces also fill the gaps that the handshakes have left.
+	var pieces [][]byte
+	for used := heap[1].Value.Uint64(); used < goal-goal/10; used += pieceBytes {
+		piece := make([]byte, pieceBytes)
+		for i := 0; i < pieceBytes; i += os.Getpagesize() {
+			piece[i] = 1
+		}
+		pieces = append(pieces, piece)
+	}
+	runtime.KeepAlive(pieces)
+	runtime.GC()
+}
+
 // useHugePages marks the memory that the heap will grow into next, once a collection has freed it.
 // Each message touches another gateway's state, which with small pages misses the TLB every time.
 func useHugePages(bytes uint64) {
@@ -127,6 +146,9 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, ownsProce
 		collectOnlyWhenFull()
 	} else {
 		defer w.close()
+	}
+	if s.Cores != nil && s.Plan.Routes.Ranges > 0 {
+		touchHeap() // Only lookups make much garbage.
 	}
 	if err := reports.Encode(&tick{}); err != nil {
 		return err
