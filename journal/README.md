@@ -31,6 +31,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [every-core](every-core.md) | Pacing polls, using the leader, and what sharing a core costs a loop. |
 | [target-load](target-load.md) | What limits 10,000 uneven gateways: a quicker pacer, prefetching, and a polled client. |
 | [load-generator](load-generator.md) | Why the generator drives its clients from an event loop, and how it measures its own lag. |
+| [where-the-time-goes](where-the-time-goes.md) | The stages of a request at the whole target, beside the limit; spells; and the flood. |
 | [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
 | [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |

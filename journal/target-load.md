@@ -1,5 +1,7 @@
 # The target's load: what limits 10,000 uneven gateways
 
+> The sweep over polled clients has been replaced by [an event loop](load-generator.md).
+
 **Summary.** At the target's load the p99 was 24 to 34 ms, and we blamed the generator. With a cheaper client under it, the limit proved to be the members, and a pacer that
 took a whole burst to react. The pacer now reacts within milliseconds and the loops prefetch their sessions, but the gain is within the noise, and **the target of 10 ms is not met.**
 
