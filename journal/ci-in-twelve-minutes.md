@@ -86,3 +86,7 @@ Ten minutes are 1,200 CPU-seconds. From an empty cache, the linters take 680 and
 
 Of the second, 354 were the tests, and the rest were builds. The cost is that `make test` has none of the scripted tests of the
 storage node and of placement, and no storm. We had guessed that moving the long tests would be enough.
+
+**From an empty cache, on two cores, it then took 8 min 56 s** and 1,026 CPU-seconds, and all 1,524 tests passed. Other programs were
+running, so that run had a raised priority, and its simulators were not put at idle priority. The run before it had neither, and took 16 min.
+It was built before the scenes of real processes moved into simulated time.
