@@ -125,6 +125,11 @@ func (t storeThief) claimRanges(ctx context.Context, ranges []*pdpb.Region) (rej
 	if !isGranted(members, err) {
 		return 0
 	}
+	for _, node := range t.nodes { // A new node's reports are not read before its first heartbeat.
+		_, _ = t.server.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
+			Header: t.header, Stats: &pdpb.StoreStats{StoreId: node},
+		})
+	}
 	stream, err := t.server.RegionHeartbeat(ctx)
 	if err != nil {
 		return 0

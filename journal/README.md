@@ -24,6 +24,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [ceiling](ceiling.md) | Why a failover moves time ahead by at most 3 s, and why the group keeps its own clock. |
+| [moving-in](moving-in.md) | How a cluster begins above another oracle, and which storage nodes it turns away. |
 | [quorum-check](quorum-check.md) | Why a majority confirms every batch of timestamps, and how that became nearly free. |
 | [fast-lane](fast-lane.md) | Why our client uses datagrams and one batch in flight, and how retries fed an overload. |
 | [new-frames](new-frames.md) | The frames for lingering, errands as datagrams and tickets, and why not QUIC. |

@@ -18,10 +18,12 @@ func (l *Leader) Heartbeat(
 	ctx context.Context, h pdext.Heartbeat, fresh bool,
 ) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
 	id := h.From()
+	isUnvetted := false
 	err = l.besideLookups(func(*rangemap.Map) (err error) {
 		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
 		if node := l.nodes[id]; err == nil && node != nil {
 			node.DiskFormatLevel = h.DiskFormatLevel
+			isUnvetted = node.Record.IsUnvetted()
 		}
 		return err
 	})
@@ -29,11 +31,14 @@ func (l *Leader) Heartbeat(
 	if err == nil {
 		err = l.takeFormatLevel(id, h.Stamp.Incarnation.Run, h.MaxFormatLevel, h.Leftovers)
 	}
+	if err == nil && isUnvetted {
+		err = l.origin.vet(ctx, h)
+	}
 	if err != nil {
 		return reply, state, l.Confirmed(ctx, err)
 	}
 	reply.CommonWitnesses = l.CommonWitnesses()
-	seen := registry.Highest{Timestamp: h.HighestTimestamp, ID: h.HighestID}
+	seen := registry.Highest{Timestamp: h.HighestTimestamp, ID: h.HighestID, Collected: h.Collected}
 	state, err = l.accept(ctx, id, h.NodeStats(), seen, fresh)
 	if err == nil {
 		reply.RefusesClientGo, err = l.NodesRefuseClientGo()

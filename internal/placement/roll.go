@@ -112,6 +112,7 @@ type rolledNode struct {
 	Corroborates    bool   `json:"corroborates,omitempty"`
 	Retired         bool   `json:"retired,omitempty"`
 	IsCommonWitness bool   `json:"common_witness,omitempty"`
+	TurnedAway      bool   `json:"turned_away,omitempty"`
 	// MaintenanceTimes is nil in an earlier release's roll, which says nothing of maintenance.
 	MaintenanceTimes *maintenanceTimes `json:"maintenance_times,omitempty"`
 }
@@ -163,7 +164,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 	record := n.record
 	rolled := rolledNode{
 		record.NodeRecord, record.Holder, record.Corroborates, record.Retired,
-		record.IsCommonWitness,
+		record.IsCommonWitness, record.TurnedAway,
 		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
@@ -296,6 +297,7 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.Corroborates = later.Corroborates
 		record.Retired = later.Retired
 		record.IsCommonWitness = later.IsCommonWitness
+		record.TurnedAway = later.TurnedAway
 		if later.MaintenanceTimes != nil {
 			later.MaintenanceTimes.applyTo(&record, uptime)
 		}

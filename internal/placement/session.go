@@ -229,8 +229,8 @@ func (l *Leader) isFlooded() bool {
 	return len(l.reporting) >= floodStreams || l.now() < l.corroboration.claims.overBudgetUntil
 }
 
-// absorb applies one report, or rejects it. If a report named an unknown node and the rejection
-// could not be sent, the session is asked to report again once that node has registered.
+// absorb applies one report, or rejects it. If a report named an unknown or unvetted node and the
+// rejection could not be sent, the session is asked to report again once that node is in.
 func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 	err := l.nodes.CheckLeader(from.caller, r)
 	if leader := l.nodes[r.Leader]; err == nil && leader != nil {
@@ -238,26 +238,30 @@ func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 		err = leader.Record.CheckNotBanned()
 	}
 	if err == nil {
+		err = l.nodes.CheckVetted(r, r.Leader)
+	}
+	if err == nil {
 		err = l.corroboration.screen(m, r, from)
 	}
 	if err == nil {
 		return
 	}
-	if from.Reject(r.ID, err) || !errors.Is(err, rangemap.ErrUnknownNode) {
+	if from.Reject(r.ID, err) {
 		return
 	}
 	for _, replica := range r.Replicas {
-		if m.Node(replica.Node) == nil {
+		isUnknown := m.Node(replica.Node) == nil && errors.Is(err, rangemap.ErrUnknownNode)
+		if isUnknown || l.nodes.IsUnvetted(replica.Node) {
 			l.awaitingNode[from] = replica.Node
 		}
 	}
 }
 
 // retryAwaitingSessions has each session in awaitingNode report again, once its node has
-// registered.
+// registered and been vetted.
 func (l *Leader) retryAwaitingSessions(m *rangemap.Map) {
 	for session, node := range l.awaitingNode {
-		if m.Node(node) != nil || session.ctx.Err() != nil {
+		if (m.Node(node) != nil && !l.nodes.IsUnvetted(node)) || session.ctx.Err() != nil {
 			session.end(ErrReportAgain)
 			delete(l.awaitingNode, session)
 		}
@@ -291,8 +295,11 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 	return l.Confirmed(ctx, l.withMap(func(m *rangemap.Map) error {
 		var parent rangemap.Range
 		for i := range parts {
-			err := cmp.Or(m.Check(&parts[i]),
-				l.nodes.CheckReplica(trust.CallerFrom(ctx), &parts[i]))
+			caller := trust.CallerFrom(ctx)
+			err := cmp.Or(m.Check(&parts[i]), l.nodes.CheckReplica(caller, &parts[i]))
+			if err == nil {
+				err = l.nodes.CheckVetted(&parts[i], l.nodes.SpeakerOf(caller, &parts[i]))
+			}
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,10 @@ import (
 // InitPath is the route that founds a cluster.
 const InitPath = "/api/init"
 
+// OriginPath founds a cluster from a leadership.Origin, and tells that of one which exists. It is
+// not InitPath with a body, which a member of an earlier release would ignore.
+const OriginPath = "/api/origin"
+
 // Founded is the outcome of `meridian init`.
 type Founded struct {
 	// Existed means that the cluster had been founded before, so nothing was changed.

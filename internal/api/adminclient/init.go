@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // initPollEvery is how often `meridian init` polls the members while it waits.
@@ -21,7 +22,39 @@ const initPollEvery = 50 * time.Millisecond
 // Init founds a cluster from the members at the client's addresses, and returns once it has a
 // leader. If a cluster exists already, it changes nothing. It waits for as long as ctx lasts, and
 // calls waiting with the reason after each poll.
-func (c *Client) Init(ctx context.Context, waiting func(why string)) (admin.Founded, error) {
+//
+// It fails unless the cluster, whoever has founded it, keeps all that origin asks for.
+func (c *Client) Init(
+	ctx context.Context, origin leadership.Origin, waiting func(why string),
+) (admin.Founded, error) {
+	if origin == (leadership.Origin{}) {
+		return c.found(ctx, admin.InitPath, nil, waiting)
+	}
+	founded, err := c.found(ctx, admin.OriginPath, origin, waiting)
+	var kept leadership.Origin
+	if err == nil {
+		err = c.Get(ctx, admin.OriginPath, &kept)
+	}
+	if httpjson.StatusOf(err) == http.StatusNotFound {
+		err = httpjson.Errorf(http.StatusConflict, "the members run an earlier release, which "+
+			"cannot take over a database: start this one on empty directories")
+	}
+	if err != nil {
+		return admin.Founded{}, err
+	}
+	if kept.Timestamp < origin.Timestamp || kept.ID < origin.ID ||
+		(origin.Cluster != 0 && origin.Cluster != founded.Cluster) {
+		return admin.Founded{}, httpjson.Errorf(http.StatusConflict, "cluster %d exists already, "+
+			"with timestamps above %d and IDs above %d, and none of that can be changed: if it "+
+			"has no data yet, stop its members, empty their directories, start them, and run "+
+			"this again", founded.Cluster, kept.Timestamp, kept.ID)
+	}
+	return founded, nil
+}
+
+func (c *Client) found(
+	ctx context.Context, path string, request any, waiting func(why string),
+) (admin.Founded, error) {
 	begun := false
 	for ; ctx.Err() == nil; time.Sleep(initPollEvery) {
 		statuses, silent, err := c.statuses(ctx)
@@ -51,7 +84,7 @@ func (c *Client) Init(ctx context.Context, waiting func(why string)) (admin.Foun
 		// clusters. We ask again at each poll, in case that member has lost its disk meanwhile.
 		var answer admin.Founded
 		err = httpjson.Call(ctx, c.transport, http.MethodPost, c.addrs[founder],
-			admin.InitPath, nil, &answer)
+			path, request, &answer)
 		switch {
 		case err == nil:
 			begun = begun || !answer.Existed

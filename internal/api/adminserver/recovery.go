@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -19,11 +20,29 @@ import (
 
 // found asks this member to found a new cluster. It returns before that cluster has a leader.
 func (s *Server) found(r *http.Request) (any, error) {
-	err := s.member.Found(r.Context())
+	origin, err := httpjson.Decode[leadership.Origin](r)
+	if err != nil {
+		return nil, err
+	}
+	if origin.ID >= rangemap.MaxLearnedID {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "the floor for IDs must be below %d, "+
+			"and %d is not: give the last ID that the old coordinator allocated, and no timestamp",
+			uint64(rangemap.MaxLearnedID), origin.ID)
+	}
+	err = s.member.Found(r.Context(), origin)
+	if errors.Is(err, leadership.ErrFloorAhead) {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
+	}
 	if errors.Is(err, leadership.ErrFounded) {
 		return admin.Founded{Existed: true}, nil
 	}
 	return admin.Founded{}, httpjson.AsRefusal(err)
+}
+
+// origin tells what the cluster was founded with. That never changes, so it needs no quorum check.
+func (s *Server) origin(*http.Request) (any, error) {
+	origin, _ := leadership.OriginIn(s.member.State().Records)
+	return origin, nil
 }
 
 // recoveryInfo tells another member's `meridian recover`, or a `meridian restore`, what this

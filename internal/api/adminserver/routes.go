@@ -63,6 +63,8 @@ func (s *Server) routes() []router.Route {
 
 		// Founding, backup and recovery.
 		route("POST "+admin.InitPath, admins, here(s.found)),
+		route("POST "+admin.OriginPath, admins, here(s.found)),
+		route("GET "+admin.OriginPath, readers, atLeader(s.origin)),
 		route("POST /api/backup", admins, atLeader(s.backup)),
 		route("POST /api/recover", adminsAndMembers, here(s.recoverGroup)),
 		route("GET "+pdext.RecoveryInfoPath, adminsAndMembers, here(s.recoveryInfo)),

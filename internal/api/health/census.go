@@ -40,6 +40,8 @@ type Census struct {
 	// Ahead are the nodes that hold a write whose timestamp is above the ceiling, and so above
 	// every timestamp that the group has issued.
 	Ahead []rangemap.NodeID `json:"ahead,omitempty"`
+	// TurnedAway are the new nodes that are refused, since their data may be above its timestamps.
+	TurnedAway []rangemap.NodeID `json:"turned_away,omitempty"`
 
 	Ranges int   `json:"ranges"`
 	Bytes  int64 `json:"bytes"`
@@ -167,6 +169,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 		return c, err
 	}
 	c.Ahead = ch.nodesAhead(records)
+	c.noteTurnedAway(records)
 	c.Refused = refusalsOf(records)
 	c.GivenUp = givenUpAmong(records)
 	c.Banned = bansOf(records)

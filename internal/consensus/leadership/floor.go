@@ -109,6 +109,7 @@ func (n *Node) termFloor(best *evidence, participants Members) uint64 {
 		}
 	}
 	var clock oracle.Clock
+	walls = best.last.withLead(walls)
 	clock.Resume(n.Now, best.last.ClockMillis, walls, majorityOf(len(walls)))
 	return uint64(clock.Millis(n.Now) + FloorMarginMillis)
 }

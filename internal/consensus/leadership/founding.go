@@ -72,9 +72,9 @@ func (n *Node) awaitsEmptyDirectories() bool {
 }
 
 // Found begins a new cluster of the members in --peers, if all of them are present and empty. It
-// succeeds without a change if a founding is under way. After any error but ErrFounded, trying
-// again may succeed.
-func (n *Node) Found(t Time) error {
+// succeeds without a change if a founding is under way. After any error but ErrFounded and
+// ErrFloorAhead, trying again may succeed.
+func (n *Node) Found(t Time, origin Origin) error {
 	n.advanceTime(t)
 	if n.knowsOfCluster() {
 		return ErrFounded
@@ -84,11 +84,13 @@ func (n *Node) Found(t Time) error {
 	}
 	var silent []string
 	level := n.config.MaxFormatLevel
+	walls := []int64{n.WallMillis}
 	for _, p := range n.otherVoters() {
 		if !n.up(p) || n.rejoin.evidence[p.ID()] == nil {
 			silent = append(silent, p.Name)
 		}
 		level = min(level, p.last.MaxFormatLevel)
+		walls = append(walls, p.last.WallMillis)
 	}
 	if len(silent) > 0 {
 		return fmt.Errorf("%s has yet to hear from %s", n.self.Name, strings.Join(silent, ", "))
@@ -96,7 +98,8 @@ func (n *Node) Found(t Time) error {
 	if len(n.config.Peers) == 1 && n.Now-n.startedAt < upWithin {
 		return fmt.Errorf("%s has just started, and listens for a group that lists it", n.self.Name)
 	}
-	n.adopt(Founding(State{
+	slices.Sort(walls)
+	state, err := origin.applyTo(State{
 		Cluster:    n.random.Uint64()>>1 | 1,
 		Generation: 1,
 		// A new cluster has nothing to roll back to, so it starts with the newest format that
@@ -105,8 +108,11 @@ func (n *Node) Found(t Time) error {
 		Members:     n.config.Peers,
 		Lists:       []string{n.config.Peers.String()},
 		Records:     map[string][]byte{RefusesUnwrappedKey: []byte("true")},
-	}))
-	return nil
+	}, walls[len(walls)-majorityOf(len(walls))])
+	if err == nil {
+		n.adopt(Founding(state))
+	}
+	return err
 }
 
 // knowsOfCluster says whether this member, or one within reach, belongs to a cluster.

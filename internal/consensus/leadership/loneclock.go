@@ -33,6 +33,7 @@ func (n *Node) holdLoneClockBack(walls []int64) []int64 {
 // resumeClock sets the clock for a term that is about to open.
 func (n *Node) resumeClock(walls []int64) {
 	if len(walls) != 1 || n.horizon() == nil {
+		walls = n.state.withLead(walls)
 		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.wallMajority(len(walls)))
 		return
 	}

@@ -61,7 +61,7 @@ func FuzzAStrangersMessage(f *testing.F) {
 			return serving
 		}
 		run()
-		_ = n.Found(now)
+		_ = n.Found(now, Origin{})
 		run()
 		var m Message
 		if json.Unmarshal(line, &m) == nil {

@@ -25,7 +25,9 @@ func (m *Member) RecoveryInfo(ctx context.Context) (leadership.RecoveryInfo, err
 }
 
 // Found begins a new cluster, if every member is present and empty. See leadership.Node.Found.
-func (m *Member) Found(ctx context.Context) error { return m.call(ctx, m.node.Found) }
+func (m *Member) Found(ctx context.Context, origin leadership.Origin) error {
+	return m.call(ctx, func(t leadership.Time) error { return m.node.Found(t, origin) })
+}
 
 // Promise ends the surveyed generation here, and calls on the survivors to promise a later one.
 func (m *Member) Promise(

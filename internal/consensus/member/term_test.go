@@ -70,7 +70,7 @@ func leadAlone(t *testing.T) *Term {
 	})
 	labtest.Must(t, err)
 	t.Cleanup(m.Close)
-	labtest.Await(t, func() error { return m.Found(t.Context()) })
+	labtest.Await(t, func() error { return m.Found(t.Context(), leadership.Origin{}) })
 	term, err := m.AwaitTerm(labtest.Context(t))
 	labtest.Must(t, err)
 	return term

@@ -159,6 +159,9 @@ func (t *Table) Admit(
 		return nil, fmt.Errorf("%w: %s has registered %d storage nodes, which is the limit: "+
 			"give this one a certificate with its own name", errRefused, j.Caller, maxNodesOfHolder)
 	}
+	if t.Nodes[j.ID] == nil {
+		record.Newcomer = t.needsVetting(j)
+	}
 	if err := j.checkDescription(record); err != nil {
 		return nil, err
 	}

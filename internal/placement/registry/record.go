@@ -67,6 +67,10 @@ type Record struct {
 	// SwitchedOff says that it is gone for good, and that an operator has said that it does not
 	// run.
 	SwitchedOff bool `json:"switched_off,omitempty"`
+	// Newcomer says that its first heartbeat has yet to come, and TurnedAway that its last was
+	// refused, since its data may be above the cluster's timestamps. See newcomers.go.
+	Newcomer   bool `json:"newcomer,omitempty"`
+	TurnedAway bool `json:"turned_away,omitempty"`
 }
 
 // OtherAddrs are the further addresses that TiKV registers. They are only kept and passed on.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -39,6 +40,8 @@ type Config struct {
 	Generation uint64
 	// BeganFromRoll says that the generation knows of every rebuild, and so needs no witnesses.
 	BeganFromRoll bool
+	// Origin is nil if an earlier release has founded the cluster, which then vets no node.
+	Origin *leadership.Origin
 	// Now is the clock by which the range map notes when a node was heard.
 	Now func() time.Duration
 }
@@ -95,6 +98,8 @@ func (t *Table) CheckMayServe(id rangemap.NodeID, caller trust.Caller) error {
 type Node struct {
 	Record Record
 	Seen   Highest
+	// HasShownRanges says that it has told this leader of a used range while it was a newcomer.
+	HasShownRanges bool
 	// Lists are the last that it has sent in this term. KeepsNoLists says that it never sends any.
 	Lists        *protocol.Serving
 	KeepsNoLists bool
@@ -126,8 +131,9 @@ type Node struct {
 // Nodes has every storage node that has a record in the log.
 type Nodes map[rangemap.NodeID]*Node
 
-// Highest is the highest timestamp and ID that a storage node has seen.
-type Highest struct{ Timestamp, ID uint64 }
+// Highest is the highest timestamp and ID that a storage node has seen, and the highest safe point
+// at which it has collected.
+type Highest struct{ Timestamp, ID, Collected uint64 }
 
 // Independent says whether two nodes are under different certificates. Without TLS, every node is
 // taken to have its own.

@@ -71,7 +71,8 @@ func (n *node) reportTo(ctx context.Context, leader leaderConn) (err error) {
 		backlog: reportqueue.New[int](), receipts: make(chan uint64, 1),
 	}
 	fence := leader.fence
-	if fence == (leadership.Fence{}) {
+	// A leader takes no report from a new node before its first heartbeat.
+	if fence == (leadership.Fence{}) || n.digest == nil {
 		fence, err = s.heartbeat(ctx)
 		if err != nil {
 			return err
@@ -149,13 +150,14 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 	defer cancel()
 	held := uint64(s.Ranges * s.replicas() / s.Stores)
 	used := held * rangeBytes
-	request := &pdpb.StoreHeartbeatRequest{Header: s.header, Stats: &pdpb.StoreStats{
+	figures := protocol.Figures{Stats: &pdpb.StoreStats{
 		StoreId: s.id(), Capacity: 2 * used, Available: used, UsedSize: used,
 		RegionCount: uint32(held),
 	}}
+	figures.HighestTimestamp = protocol.NoTimestamp // Its ranges are made up, and hold nothing.
+	request := &pdpb.StoreHeartbeatRequest{Header: s.header, Stats: figures.EncodeStats()}
 	if s.process != nil {
-		var h pdext.Heartbeat
-		h.Stats = request.Stats
+		h := pdext.Heartbeat{Figures: figures}
 		h.DetectsDownReplicas = true
 		s.addServing(&h)
 		s.process.addStamp(&h)

@@ -97,6 +97,16 @@ func (r routeReader) registerNode() *metapb.Peer {
 		}
 		return err
 	})
+	labtest.Await(r.t, func() error { // Without a heartbeat, none of its reports would be read.
+		beat := &pdpb.StoreHeartbeatRequest{
+			Header: r.header, Stats: &pdpb.StoreStats{StoreId: id.Id},
+		}
+		answer, err := r.pd.StoreHeartbeat(ctx, beat)
+		if refusal := answer.GetHeader().GetError(); refusal != nil {
+			return fmt.Errorf("its heartbeat is refused: %v", refusal)
+		}
+		return err
+	})
 	return &metapb.Peer{Id: 9000 + id.Id, StoreId: id.Id}
 }
 

@@ -119,6 +119,10 @@ func (p *Peer) reportFalsely() string {
 			epoch.Version += 1 << 40
 		}
 		for _, leader := range own {
+			// A new node's reports are not read before its first heartbeat.
+			_, _ = coordinator.StoreHeartbeat(p.ctx, &pdpb.StoreHeartbeatRequest{
+				Header: p.header(), Stats: &pdpb.StoreStats{StoreId: leader.StoreId},
+			})
 			p.report(coordinator, &region, leader)
 		}
 	})

@@ -328,7 +328,7 @@ func (s *hardStorm) foundEverywhere() {
 // initAgain is careless, and must do no harm while any member has the cluster's log.
 func (s *hardStorm) initAgain(m *Member) {
 	if !s.awaitsOperator() {
-		m.Do(func(n *leadership.Node, t leadership.Time) { _ = n.Found(t) })
+		m.Do(func(n *leadership.Node, t leadership.Time) { _ = n.Found(t, s.Origin) })
 	}
 }
 

@@ -31,6 +31,24 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestUpgradeStorms",
 			"P1",
 		},
+		"founding below the old oracle": {
+			[]mutant.Edit{{
+				File: leadership + "origin.go",
+				Old:  "if o.Timestamp != 0 {",
+				New:  "if false {",
+			}},
+			"TestAClusterBeginsAboveItsFloorAndKeepsTime",
+			"P1|from where they should be",
+		},
+		"forgetting the lead of the old oracle": {
+			[]mutant.Edit{{
+				File: leadership + "origin.go",
+				Old:  "millis+leadMillis)",
+				New:  "millis+0*leadMillis)",
+			}},
+			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/old_disks",
+			"P1",
+		},
 		"holding the lease above the durable ceiling": {
 			[]mutant.Edit{{
 				File: leadership + "horizon.go",

@@ -46,6 +46,8 @@ type World struct {
 	Paired bool
 	// Quiet stops the clients' requests.
 	Quiet bool
+	// Origin is what the cluster is founded with. It must be set before any time passes.
+	Origin leadership.Origin
 
 	random *rand.Rand
 	now    time.Duration
@@ -152,7 +154,7 @@ func (w *World) Init(m *Member) {
 	if len(w.checker.leaders) > 0 {
 		return
 	}
-	m.Do(func(n *leadership.Node, t leadership.Time) { _ = n.Found(t) })
+	m.Do(func(n *leadership.Node, t leadership.Time) { _ = n.Found(t, w.Origin) })
 	w.after(20*time.Millisecond, func() { w.Init(m) })
 }
 

@@ -1,0 +1,90 @@
+package leadership
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// A cluster can take over a database that another oracle has served. It then begins above that
+// oracle's timestamps and IDs, just as a restored one begins above its predecessor's: the floors
+// are the ceiling and the allocator of its founding log, and neither ever falls.
+//
+// If the old oracle was ahead of the wall clocks, the group's clock starts ahead too, so that locks
+// and leases go on expiring. It then runs slow until the wall clocks have caught up. Whatever goes
+// by those clocks for lack of a roll must add that lead to them meanwhile, so the log keeps it.
+// journal/moving-in.md has the alternatives.
+
+const (
+	// OriginKey is the key of the Origin. A cluster that release 0.2.0 or an earlier one has
+	// founded lacks that record.
+	OriginKey = "founding/origin"
+	// LeadKey is the key of a number of milliseconds, for as long as the group's clock may be that
+	// far ahead of the wall clocks because of its Origin.
+	LeadKey = "founding/lead-ms"
+	// MaxLead is how far a floor may be ahead of the wall clocks. More is likelier to be a slip,
+	// which could never be taken back, than an oracle that had really got so far.
+	MaxLead = time.Hour
+)
+
+// ErrFloorAhead refuses a floor that is over MaxLead ahead.
+var ErrFloorAhead = errors.New("the floor for timestamps is too far ahead")
+
+// Origin is what an operator has said of the database that a new cluster takes over. It is zero
+// if there is none.
+type Origin struct {
+	// Every timestamp of the cluster is above Timestamp, and every ID above ID.
+	Timestamp timestamp.Timestamp `json:"timestamps_above,string,omitempty"`
+	ID        uint64              `json:"ids_above,string,omitempty"`
+	// Cluster is the cluster's ID, or 0 for a random one.
+	Cluster uint64 `json:"cluster,string,omitempty"`
+}
+
+// OriginIn returns false for a cluster that an earlier release has founded.
+func OriginIn(records map[string][]byte) (o Origin, found bool) {
+	return o, json.Unmarshal(records[OriginKey], &o) == nil
+}
+
+// LeadIn returns the milliseconds under LeadKey, or 0.
+func LeadIn(records map[string][]byte) (millis int64) {
+	_ = json.Unmarshal(records[LeadKey], &millis) // It is usually missing.
+	return millis
+}
+
+// withLead returns what some wall clocks say of the group's time.
+func (s State) withLead(walls []int64) (shifted []int64) {
+	leadMillis := LeadIn(s.Records)
+	for _, millis := range walls {
+		shifted = append(shifted, millis+leadMillis)
+	}
+	return shifted
+}
+
+// applyTo returns a founding state that begins at this origin. wallMillis is the time that most of
+// the members' wall clocks have reached.
+func (o Origin) applyTo(s State, wallMillis int64) (State, error) {
+	leadMillis := o.Timestamp.Millis() - wallMillis
+	if leadMillis > MaxLead.Milliseconds() {
+		const layout = "2006-01-02 15:04:05 UTC"
+		return s, fmt.Errorf("%w: it is of %s, and the members' clocks say %s: check the value, "+
+			"its time zone and those clocks, or wait until it is under an hour ahead",
+			ErrFloorAhead, o.Timestamp.Time().UTC().Format(layout),
+			time.UnixMilli(wallMillis).UTC().Format(layout))
+	}
+	records := map[string][]byte{OriginKey: encode(o)}
+	if o.Timestamp != 0 {
+		s.Ceiling = timestamp.At(o.Timestamp.Millis() + 1)
+		s.ClockMillis = max(wallMillis, o.Timestamp.Millis())
+		if leadMillis > 0 {
+			records[LeadKey] = encode(leadMillis)
+		}
+	}
+	if o.Cluster != 0 {
+		s.Cluster = o.Cluster
+	}
+	s.IDs = o.ID
+	return s.withRecords(records), nil
+}

@@ -1,0 +1,101 @@
+package groupsim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// playFromFloor founds a cluster above another oracle, which was ahead of the clocks by lead. The
+// checker takes that oracle's last timestamp for one of the cluster's own.
+func playFromFloor(t *testing.T, size int, lead time.Duration, scenario func(s scene)) {
+	for seed := range uint64(2) {
+		s := scene{New(seed, size), t}
+		floor := timestamp.At(epochMillis+lead.Milliseconds()) + 7
+		s.Origin = leadership.Origin{Timestamp: floor, ID: 1 << 50, Cluster: 42}
+		s.checker.highest = floor
+		s.checker.margin = max(lead, 0) + 2*time.Minute
+		s.mustServe(5 * time.Second)
+		s.Run(6 * time.Second)
+		scenario(s)
+		s.mustLead(recoveryTime)
+		if state := s.Leader().node.State(); state.Cluster != 42 || state.LastID() < 1<<50 {
+			t.Errorf("cluster %d gives IDs above %d", state.Cluster, state.LastID())
+		}
+		if v := s.Violations(); v != nil {
+			t.Fatalf("seed %d: %s", seed, strings.Join(v, "\n"))
+		}
+	}
+}
+
+func TestAClusterBeginsAboveItsFloorAndKeepsTime(t *testing.T) {
+	const twoYears = 2 * 365 * 24 * time.Hour
+	for _, size := range []int{1, 3} {
+		for _, lead := range []time.Duration{-twoYears, -time.Second, 10 * time.Minute} {
+			t.Run(fmt.Sprint(size, " ", lead), func(t *testing.T) {
+				playFromFloor(t, size, lead, func(s scene) {
+					s.Run(20 * time.Second)
+					if off := s.Drift() - max(lead, 0); off.Abs() > maxDrift {
+						t.Errorf("timestamps are %v from where they should be", off)
+					}
+				})
+			})
+		}
+	}
+}
+
+// Without a roll, only the wall clocks tell how far the group has got since its disks were saved.
+func TestTimestampsThatAreAheadOfTheClocksDoNotRepeat(t *testing.T) {
+	for _, how := range []string{"failover", "power cut", "old disks", "restore"} {
+		t.Run(how, func(t *testing.T) {
+			playFromFloor(t, 3, 10*time.Minute, func(s scene) {
+				a, _, _ := s.three()
+				backup := a.node.State()
+				var disks []leadership.Log
+				for _, m := range s.Members {
+					disks = append(disks, m.SaveDisk())
+				}
+				s.Run(time.Minute)
+				switch how {
+				case "failover":
+					a.Kill()
+				case "power cut":
+					s.powerCut(s.Members...)
+				default:
+					if how == "restore" {
+						clear(disks)
+					}
+					for i, m := range s.Members {
+						m.PutBackDisk(disks[i])
+					}
+					clear(s.checker.log)
+					s.Run(time.Second)
+					if how == "restore" {
+						s.restore(a, backup)
+						s.outwait()
+					}
+					s.powerCut(s.Members...)
+				}
+				s.Run(time.Second)
+				s.mustServe(recoveryTime)
+			})
+		})
+	}
+}
+
+func TestAFloorFarAheadOfMostClocksIsRefused(t *testing.T) {
+	s := scene{New(1, 3), t}
+	s.Origin.Timestamp = timestamp.At(epochMillis + (2 * time.Hour).Milliseconds())
+	s.Members[0].WallOffset = 2 * time.Hour
+	s.mustNotServe()
+	s.Members[0].Do(func(n *leadership.Node, now leadership.Time) {
+		if err := n.Found(now, s.Origin); !errors.Is(err, leadership.ErrFloorAhead) {
+			t.Errorf("the founding ends with %v", err)
+		}
+	})
+}

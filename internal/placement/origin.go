@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// origin is a leader's part in taking over a database. leadership/origin.go has the floors, and
+// registry/newcomers.go the rule for storage nodes.
+type origin struct {
+	// Origin is nil if an earlier release has founded the cluster.
+	*leadership.Origin
+	leader *Leader
+}
+
+func originOf(l *Leader) origin {
+	if stated, found := leadership.OriginIn(l.record(leadership.OriginKey)); found {
+		return origin{&stated, l}
+	}
+	return origin{nil, l}
+}
+
+// routesAtOnce says whether the range of a bootstrap may have a route before it has reported. A
+// used one may have data above the cluster's timestamps.
+func (o origin) routesAtOnce(first *rangemap.Range) bool {
+	return o.Origin == nil || registry.LooksUnused(first)
+}
+
+// vet judges the heartbeat of a node that has had none accepted, and commits the outcome. A later
+// leader could not judge it again, since the node may have been given ranges by then.
+func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
+	l := o.leader
+	id := h.From()
+	var refusal error
+	decide := func(m *rangemap.Map) ([]registry.Record, error) {
+		if err := l.registry.CheckMayServe(id, trust.CallerFrom(ctx)); err != nil {
+			return nil, err
+		}
+		former := l.nodes[id].Record
+		if !former.IsUnvetted() {
+			return nil, nil // Another heartbeat has come first.
+		}
+		clockMillis, _ := l.member.OracleTime()
+		var record registry.Record
+		record, refusal = l.registry.Vet(m.Node(id), h.Figures, clockMillis)
+		if record.TurnedAway && !former.TurnedAway {
+			slog.Warn("turning a storage node away", "why", refusal)
+		}
+		return []registry.Record{record}, nil
+	}
+	l.recordsMu.Lock()
+	defer l.recordsMu.Unlock()
+	if err := l.commitNodes(nil, decide); err != nil {
+		return err
+	}
+	return refusal
+}
+
+// logLead lowers the record of the clock's lead, as the wall clock catches up. It never raises it,
+// since one slow clock could then move the group's time. The caller holds recordsMu.
+func (o origin) logLead() error {
+	const stepMillis = 1000
+	l := o.leader
+	loggedMillis := leadership.LeadIn(l.record(leadership.LeadKey))
+	_, ceilingMillis := l.member.OracleTime()
+	switch leadMillis := ceilingMillis - oracle.WindowMillis - l.wall().UnixMilli(); {
+	case loggedMillis != 0 && leadMillis < stepMillis:
+		return l.commit(map[string]any{leadership.LeadKey: nil})
+	case loggedMillis != 0 && leadMillis < loggedMillis-stepMillis:
+		return l.commit(map[string]any{leadership.LeadKey: leadMillis})
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package placement_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
+)
+
+// The group's clock stands at one hour.
+var (
+	earlier = uint64(timestamp.At((50 * time.Minute).Milliseconds()))
+	later   = uint64(timestamp.At((70 * time.Minute).Milliseconds()))
+)
+
+// found gives the log a record of its founding, and has a new leader read it.
+func (m *member) found(key string, value any) {
+	encoded, _ := json.Marshal(value)
+	labtest.Must(m.t, m.Term().Commit(m.ctx, map[string][]byte{key: encoded}))
+	m.resign()
+	m.lead()
+}
+
+// newFoundedGroup returns the leader of a new cluster whose six nodes have only registered.
+func newFoundedGroup(t *testing.T, floor uint64) *member {
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.OriginKey, leadership.Origin{Timestamp: timestamp.Timestamp(floor)})
+	a.bootstrap()
+	return a
+}
+
+// tellData returns why a heartbeat is refused, or "".
+func (m *member) tellData(id uint64, ranges uint32, node protocol.Node) string {
+	stats := &pdpb.StoreStats{StoreId: id, Capacity: 1e12, Available: 1e12, RegionCount: ranges}
+	request := &pdpb.StoreHeartbeatRequest{
+		Header: header(), Stats: protocol.Figures{Stats: stats, Node: node}.EncodeStats(),
+	}
+	return m.refusal(m.pd.StoreHeartbeat(m.ctx, request)).GetMessage()
+}
+
+// takes says whether a range that is reported, and then told of as a split, gets into the map.
+func (m *member) takes(r *pdpb.RegionHeartbeatRequest) (isTaken bool) {
+	m.send(r)
+	m.refusal(m.pd.ReportBatchSplit(m.ctx,
+		&pdpb.ReportBatchSplitRequest{Header: header(), Regions: []*metapb.Region{r.Region}}))
+	time.Sleep(time.Second)
+	m.inspect(func(v *rangemap.Map, _ *planner.Planner) {
+		_, isTaken = v.Range(rangemap.RangeID(r.Region.Id))
+	})
+	return isTaken
+}
+
+func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, c := range map[string]struct {
+		floor, highest uint64
+		ranges         uint32
+		refusal        string
+	}{
+		"empty":                       {},
+		"made up":                     {ranges: 9, highest: protocol.NoTimestamp},
+		"earlier data":                {ranges: 9, highest: earlier},
+		"later data":                  {ranges: 9, highest: later, refusal: "has data up to"},
+		"later data and no range":     {highest: later, refusal: "has data up to"},
+		"later data, below the floor": {ranges: 9, highest: later, floor: later},
+		"later data, above the floor": {highest: later, floor: earlier, refusal: "has data up to"},
+		"untold data":                 {ranges: 9, refusal: "brings ranges"},
+		"untold data, with a floor":   {ranges: 9, floor: earlier},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newFoundedGroup(t, c.floor)
+			want(t, "node 1, which has the first range", a.tellData(1, 1, protocol.Node{}), "")
+			said := a.tellData(2, c.ranges, protocol.Node{HighestTimestamp: c.highest})
+			isLetIn := c.refusal == ""
+			if (said == "") != isLetIn || !strings.Contains(said, c.refusal) {
+				t.Fatalf("the heartbeat is answered with %q", said)
+			}
+			if !isLetIn && !strings.Contains(said, "meridian init --timestamps-above") {
+				t.Errorf("the refusal has no remedy: %s", said)
+			}
+			want(t, "a range on the node is taken", a.takes(report(200, "g", "p", 5, 5)), isLetIn)
+		})
+	}
+}
+
+func TestANewcomerGivesNoRouteBeforeItsFirstHeartbeat(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	want(t, "its range is taken", a.takes(report(200, "g", "p", 5, 5)), false)
+	if said := a.tellData(1, 0, protocol.Node{}); !strings.Contains(said, "brings ranges") {
+		t.Errorf("a node that has shown a range and counts none is answered with %q", said)
+	}
+}
+
+func TestAUsedFirstRangeHasNoRouteUntilItsNodeIsVetted(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.OriginKey, leadership.Origin{})
+	used := report(100, "", "", 7, 1).Region
+	used.Peers = used.Peers[:1]
+	a.accepted(a.pd.Bootstrap(a.ctx,
+		&pdpb.BootstrapRequest{Header: header(), Store: store(1), Region: used}))
+	for range 2 {
+		a.inspect(func(v *rangemap.Map, _ *planner.Planner) { want(t, "routes", v.Len(), 0) })
+		want(t, "it is let in", a.tellData(1, 1, protocol.Node{}) == "", false)
+		a.resign()
+		a.lead()
+	}
+}
+
+func TestWhatVettingHasFoundOutlastsAFailoverAndARestore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	backup := a.Records("")
+	want(t, "the empty node", a.tellData(2, 0, protocol.Node{}), "")
+	want(t, "it is let in", a.tellData(3, 9, protocol.Node{}) == "", false)
+	want(t, "it is let in", a.tellData(4, 9, protocol.Node{HighestTimestamp: later}) == "", false)
+	check := func(when string) {
+		want(t, when+", the node that has been given ranges", a.tellData(2, 9, protocol.Node{}), "")
+		want(t, when+", node 3 is let in", a.tellData(3, 9, protocol.Node{}) == "", false)
+	}
+	a.resign()
+	a.lead()
+	check("after a failover")
+	a.restore(backup)
+	check("after a restore")
+
+	want(t, "a forgotten node", a.put(store(7)), (*pdpb.Error)(nil))
+	want(t, "its heartbeat", a.tellData(7, 9, protocol.Node{}), "")
+	a.oracleTime.Store(&[2]time.Duration{2 * time.Hour, 0})
+	want(t, "node 4, once the time has passed its data",
+		a.tellData(4, 9, protocol.Node{HighestTimestamp: later}), "")
+}
+
+// Release 0.2.0 logged no origin, and no newcomers.
+func TestAnUpgradedClusterTurnsNoNodeAway(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newGroup(t).members[0]
+	want(t, "untold data", a.tellData(2, 9, protocol.Node{}), "")
+	want(t, "later data", a.tellData(3, 9, protocol.Node{HighestTimestamp: later}), "")
+}
+
+func TestTheLoggedLeadOnlyFalls(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.LeadKey, (10 * time.Minute).Milliseconds())
+	loggedAt := func(lead time.Duration) time.Duration {
+		ceiling := time.Duration(time.Now().UnixNano()) + lead + 3*time.Second
+		a.oracleTime.Store(&[2]time.Duration{0, ceiling})
+		time.Sleep(3 * time.Second)
+		logged := time.Duration(leadership.LeadIn(a.Records(""))) * time.Millisecond
+		return logged.Round(time.Minute)
+	}
+	want(t, "leads",
+		[]time.Duration{loggedAt(time.Hour), loggedAt(5 * time.Minute), loggedAt(0)},
+		[]time.Duration{10 * time.Minute, 5 * time.Minute, 0})
+}

@@ -1,0 +1,40 @@
+# Moving in from another oracle
+
+A new cluster took over nodes whose data was 10 minutes ahead, gave lower timestamps, and said HEALTHY. `init` now takes floors, and a new node is vetted at its first heartbeat.
+On real processes, a model's stand-in nodes with 120 imported ranges are refused without a floor, with and without the extensions, and are served with one.
+
+## Where the floor goes
+
+It is the ceiling of the founding log, as a restore's floor is. So failovers, restarts, backups and the roll needed no change to keep it. The question was what the group's *clock* does if the floor is ahead of the wall clocks.
+
+| option | what follows | |
+|---|---|---|
+| `init` waits for the wall clocks | Nothing else changes, but the cutover lasts as long as the lead. | Used only beyond an hour, where a slip is likelier than a true value. |
+| Only the ceiling is ahead | The timestamps' time stands still until the clocks arrive. No lock expires meanwhile, so one dead gateway blocks its keys for 10 minutes. | Rejected on reading, and not built. |
+| The clock starts ahead too | Locks and leases expire as usual. `Clock.Steer` already slows a clock that is ahead. | Chosen. |
+
+The chosen option has a trap. Without a roll, which is how other storage nodes run, a group whose disks were all put back takes its floor from the wall clocks. With a lead of 10 minutes and disks a minute old,
+it repeated timestamps in the simulator (the mutant "forgetting the lead of the old oracle"). So the log keeps the lead, a regrouping and a recovery add it to the clocks, and the leader lowers it as they catch up.
+
+On real processes with three reference nodes, a lead of 600 s stayed between 600.6 and 603.0 s through a failover, a power cut and a `recover`, and writes went through after each.
+
+A floor in the past has a trap too: a clock that starts over a year behind never catches up, since such a step is not believed. The founding log's clock is therefore the later of the floor and what most wall clocks say.
+
+## Who is refused
+
+| option | why not |
+|---|---|
+| Raise the cluster's time to the node's | One stolen certificate would move it for good. |
+| Stop timestamps while such a node exists | One stolen certificate would stop the cluster. |
+| Judge at `PutStore` | PD's registration says nothing of data. |
+| Call a node foreign if its ID was never allocated here | Each failover lifts the allocator above every small ID. |
+| Exempt nodes that make up their IDs, as laid-out ones do | An imported node would set that field too. Ours report the timestamp 1 instead, which says that they have no data. |
+| Judge every heartbeat | A node that began empty has ranges later. And a thief could plant a timestamp on honest replicas, and so have them refused. |
+| Let a second `init` add the floor | The cluster has already given lower timestamps, which a running transaction may hold. |
+
+The verdict is logged, and the roll has it, so a later leader neither judges again nor forgets a refusal. That costs one more commit for each node, once.
+
+**What still gets in.** A node that counts no ranges in its first heartbeat, has reported none before it, and tells no timestamp. After a recovery, any node that tells no timestamp: it cannot be told from one
+that was forgotten, and refusing that would make a restore lose data. A first range that looks unused has a route at once, as under PD, even if its node is refused afterwards.
+
+**Tests.** `origin_test.go` in `internal/placement` and in `groupsim`, with their mutants, `TestAFloorIsReadAsPeopleTypeIt`, and `TestANewClusterBeginsAboveAnotherOracle`.
