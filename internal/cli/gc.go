@@ -139,7 +139,9 @@ func printGC(state admin.GC) {
 	holds := newTable("HOLDER", "AT", "ENDS")
 	for _, hold := range state.Holds {
 		ends := "with its transaction"
-		if hold.Left != nil {
+		if hold.HasLapsed {
+			ends = "has lapsed: its snapshot was collected, so release it"
+		} else if hold.Left != nil {
 			ends = "in " + hold.Left.String()
 		} else if hold.IsService {
 			ends = "when it is released"

@@ -182,6 +182,8 @@ type GCState struct {
 	gc.Policy
 	// Due is where the lifetime alone would put SafePoint. Storage nodes collect at Cleared.
 	Due, SafePoint, Cleared timestamp.Timestamp
+	// Collected is how far they say that they had gone, if the safe point may have been lost since.
+	Collected timestamp.Timestamp
 	// Overdue is as in gc.Schedule.
 	Overdue time.Duration
 	// AwaitsHolds says that this leader is new, and still listens for the gateways' holds.
@@ -198,6 +200,7 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 	record, err := l.gcRecord()
 	cleared := l.clearance.lastCleared()
 	points, pointsErr := l.safePoints()
+	past, pastErr := pastCollectionsOf(l)
 	byAge := func(a, b ServiceSafePoint) int {
 		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Service, b.Service))
 	}
@@ -206,6 +209,7 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 		Due:         record.Due(l.uptime.now()),
 		SafePoint:   timestamp.Timestamp(points.Collected),
 		Cleared:     timestamp.Timestamp(cleared),
+		Collected:   timestamp.Timestamp(past.reached),
 		Overdue:     record.Overdue(l.uptime.now()),
 		AwaitsHolds: l.awaitsHolds(record.Policy),
 		Gateway:     l.member.OldestHold(record.Lapse()),
@@ -213,7 +217,7 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 	}
 	var nodesErr error
 	state.HasStockNodes, nodesErr = l.hasStockNodes()
-	return state, l.Shown(ctx, cmp.Or(err, pointsErr, nodesErr))
+	return state, l.Shown(ctx, cmp.Or(err, pointsErr, pastErr, nodesErr))
 }
 
 // GCOverdue is GCState.Overdue, without a quorum check.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/roll"
@@ -91,7 +92,11 @@ func (l *Leader) HoldsDeletions() bool { return HoldsDeletions(l.record(deletion
 // ResumeDeletions is the operator's word that the rules, the lifetime and the holds are right.
 func (l *Leader) ResumeDeletions(ctx context.Context) error {
 	return l.decide(ctx, policyKey, func() error {
-		if err := l.commit(map[string]any{deletionsHeldKey: nil}); err != nil {
+		records := map[string]any{deletionsHeldKey: nil}
+		if l.HoldsDeletions() {
+			records[doubtedKey] = timestamp.At(l.firstCeilingMillis)
+		}
+		if err := l.commit(records); err != nil {
 			return err
 		}
 		return l.withMap(func(*rangemap.Map) error {

@@ -12,6 +12,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [change-while-stopping](change-while-stopping.md): a leader that was stopping could undo its last change.
 - [commits-behind-tcp](commits-behind-tcp.md): timestamps fell 7 s behind the clock, because a lossy link stalled every commit.
 - [creeping-queue](creeping-queue.md): a queue in the network came to pass for the path, until timestamps collapsed.
+- [data-above-new-cluster](data-above-new-cluster.md): a new cluster gave timestamps below its nodes' data.
 - [deaf-voter-prevents-floor](deaf-voter-prevents-floor.md): beside a link that was cut one way, five running members committed nothing.
 - [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
 - [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.
@@ -290,6 +291,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [gc-commands-unguarded](gc-commands-unguarded.md): `DB.GC` ended transactions that a hold protected, and two `gc` commands took harmful input.
 - [gc-worker-hold-outlives-upgrade](gc-worker-hold-outlives-upgrade.md): after the documented upgrade, an old collector's hold stopped garbage collection for good.
 - [circle-of-locks-stops-gc](circle-of-locks-stops-gc.md): two locks that named each other as primary key stopped collection for good.
+- [hold-on-collected-snapshot](hold-on-collected-snapshot.md): after a restore, a hold was accepted on a snapshot that was gone.
 - [one-range-stops-all-collection](one-range-stops-all-collection.md): one range without a majority stopped garbage collection everywhere.
 - [cut-gateway-holds-shared-key](cut-gateway-holds-shared-key.md): one gateway's cut link stopped every gateway's payments on a shared key.
 - [cut-link-stops-gc](cut-link-stops-gc.md): one cut link and one abandoned lock stop garbage collection everywhere.

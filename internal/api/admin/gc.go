@@ -29,6 +29,8 @@ type GCHold struct {
 	IsService bool                `json:"service"`
 	// Left is how long a service's hold still lasts. It is absent if that is for ever.
 	Left *time.Duration `json:"left_ns,omitempty"`
+	// HasLapsed says that a restore has brought it back, though its snapshot had been collected.
+	HasLapsed bool `json:"lapsed,omitempty"`
 }
 
 // GCChange sets the fields of gc.Policy that it has.

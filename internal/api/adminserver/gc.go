@@ -47,6 +47,7 @@ func holdsOf(state placement.GCState, leader *placement.Leader) []admin.GCHold {
 		hold := admin.GCHold{
 			Holder: point.Service, Timestamp: timestamp.Timestamp(point.Timestamp), IsService: true,
 		}
+		hold.HasLapsed = hold.Timestamp < state.Collected
 		if seconds := leader.SecondsLeft(point); seconds != math.MaxInt64 {
 			hold.Left = new(time.Duration(seconds) * time.Second)
 		}
@@ -97,9 +98,13 @@ func (s *Server) holdGC(r *http.Request, leader *placement.Leader) (any, error) 
 		return nil, err
 	}
 	if lowest.Timestamp > uint64(hold.Timestamp) {
+		what := "the safe point"
+		if lowest.Service == placement.CollectedByNodes {
+			what = "the storage nodes' collection at"
+		}
 		return nil, httpjson.Errorf(http.StatusConflict,
-			"the safe point %d has already passed %d: hold a newer timestamp",
-			lowest.Timestamp, hold.Timestamp)
+			"%s %d has already passed %d: hold a newer timestamp",
+			what, lowest.Timestamp, hold.Timestamp)
 	}
 	return describeGC(r, leader)
 }

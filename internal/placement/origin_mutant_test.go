@@ -1,0 +1,79 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
+	const (
+		newcomersGo = "internal/placement/registry/newcomers.go"
+		collectedGo = "internal/placement/collected.go"
+		turnedAway  = "TestANodeWhoseDataMayBeAheadIsTurnedAway"
+		outlasts    = "TestWhatVettingHasFoundOutlastsAFailoverAndARestore"
+		noHold      = "TestNoHoldIsSetOnASnapshotThatWasCollectedBeforeARestore"
+	)
+	for name, m := range map[string]struct{ File, Old, New, By, Says string }{
+		"a later timestamp": {
+			File: newcomersGo, Old: "case highest > max(", New: "case false && highest > max(",
+			By: turnedAway, Says: `answered with ""`,
+		},
+		"ranges without a timestamp": {
+			File: newcomersGo, Old: "highest == 0 && bringsRanges", New: "false && bringsRanges",
+			By: turnedAway, Says: `answered with ""`,
+		},
+		"a range on a node that is turned away": {
+			File: newcomersGo, Old: "if node.Record.TurnedAway {", New: "if false {",
+			By: turnedAway, Says: "a range on the node is taken",
+		},
+		"a newcomer's report": {
+			File: "internal/placement/session.go",
+			Old:  "l.nodes.CheckVetted(r, r.Leader)", New: "nil",
+			By: "TestANewcomerGivesNoRoute", Says: "its range is taken",
+		},
+		"a newcomer's split": {
+			File: newcomersGo, Old: " || reporter == 0", New: "",
+			By: "TestANewcomerGivesNoRoute", Says: "its range is taken",
+		},
+		"a used first range": {
+			File: "internal/placement/origin.go",
+			Old:  "registry.LooksUnused(first)", New: "true",
+			By: "TestAUsedFirstRange", Says: "routes",
+		},
+		"a refusal in the roll": {
+			File: "internal/placement/roll.go",
+			Old:  "record.TurnedAway = later.TurnedAway", New: "",
+			By: outlasts, Says: "after a restore, node 3",
+		},
+		"a forgotten node": {
+			File: newcomersGo, Old: "t.Generation > 1 && !record", New: "false && !record",
+			By: outlasts, Says: "brings ranges",
+		},
+		"a collected snapshot": {
+			File: "internal/placement/safepoint.go",
+			Old:  "timestamp < past.reached", New: "false",
+			By: noHold, Says: "a collected snapshot",
+		},
+		"a silent range": {
+			File: collectedGo, Old: "!past.isComplete && ", New: "false && ",
+			By: noHold, Says: "before any range has reported",
+		},
+		"the doubt after deletions resume": {
+			File: "internal/placement/deletions.go",
+			Old:  "records[doubtedKey] = ", New: "_ = ",
+			By: noHold, Says: "a new hold, beside silent ranges",
+		},
+		"a node that lies of its collection": {
+			File: collectedGo,
+			Old:  "min(node.Seen.Collected, past.doubtedBelow)", New: "node.Seen.Collected",
+			By: noHold, Says: "beside a node that lies",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: m.File, Old: m.Old, New: m.New}
+			mutant.Caught(t, "./internal/placement", m.By, m.Says, edit)
+		})
+	}
+}
