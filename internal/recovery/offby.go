@@ -23,16 +23,24 @@ const (
 // A stated time that is ahead of the clocks means that those are slow, or that it has yet to come.
 // The plan starts above it, for the first case. For the second it waits the difference out, since
 // timestamps that are ahead of the true time would make the next operator's true statement unsafe.
-func (s Survey) weighOffBy(p *Plan, clockMillis int64) (int64, time.Duration) {
-	const hint = "Read it from a clock outside the cluster, such as a phone's. If the old " +
+//
+// leadMillis is how far the old group may still have been ahead, since it began above another
+// oracle. It is added both to the clocks and to the stated time.
+func (s Survey) weighOffBy(p *Plan, clockMillis, leadMillis int64) (int64, time.Duration) {
+	hint := "Read it from a clock outside the cluster, such as a phone's. If the old " +
 		"group's timestamps were ahead of the true time, add as much"
+	if leadMillis > 0 {
+		hint += ", apart from the lead that `meridian init` gave them, which is added for you"
+	}
+	clockMillis = max(clockMillis, p.wallMillis+leadMillis)
+	offByMillis := s.OffByMillis + leadMillis
 	storedMillis, storedIn, ifItLies := s.latestStored(p)
-	aheadMillis := s.OffByMillis - max(clockMillis, storedMillis)
+	aheadMillis := offByMillis - max(clockMillis, storedMillis)
 	switch {
 	case s.OffByMillis == 0:
 		p.missing.ask("Nothing in reach shows how far the old group's timestamps went: give a "+
 			"time by which it had surely stopped, such as the present. %s", hint)
-	case s.OffByMillis < storedMillis-maxBehindStoredMillis:
+	case offByMillis < storedMillis-maxBehindStoredMillis:
 		p.missing.ask("--off-by says %s, but the old group's time in %s is already %s: give a "+
 			"later time, and check its time zone. %s%s",
 			formatMillis(s.OffByMillis), storedIn, formatMillis(storedMillis), hint, ifItLies)
@@ -45,7 +53,7 @@ func (s Survey) weighOffBy(p *Plan, clockMillis int64) (int64, time.Duration) {
 			"timestamps are above them if the old group had stopped by %s, as you have said.",
 			formatMillis(s.OffByMillis))
 		wait := time.Duration(max(aheadMillis, 0)) * time.Millisecond
-		return max(clockMillis, s.OffByMillis), wait
+		return max(clockMillis, offByMillis), wait
 	}
 	p.missing.NeedsTime = true
 	return clockMillis, 0

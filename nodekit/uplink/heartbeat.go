@@ -105,6 +105,7 @@ func (s *session[R]) deliver(
 func (s *session[R]) takeRefusal(ctx context.Context, refusal error) error {
 	switch {
 	case errors.Is(refusal, coord.ErrRefused):
+		s.noteRefusal(refusal)
 		// A coordinator that was restored from a backup may not know this node.
 		return s.node.Register(ctx)
 	case errors.Is(refusal, coord.ErrNotBootstrapped):
@@ -122,12 +123,17 @@ func (s *session[R]) takeRefusal(ctx context.Context, refusal error) error {
 	if lost != nil || found.Addr != s.leader.Addr || found.Via != s.leader.Via {
 		return refusal
 	}
+	s.noteRefusal(refusal)
+	return nil
+}
+
+// noteRefusal logs the first of a run of refusals.
+func (s *session[R]) noteRefusal(refusal error) {
 	if !s.isRefused {
 		slog.Warn("the coordinator did not accept a heartbeat: if that lasts, this node's "+
 			"serving lease runs out", "node", s.ID, "why", refusal)
 	}
 	s.isRefused = true
-	return nil
 }
 
 // correctRecord registers again if a restore or a recovery has brought back an earlier record,

@@ -49,6 +49,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/old_disks",
 			"P1",
 		},
+		"recovering without the lead of the old oracle": {
+			[]mutant.Edit{{
+				File: "internal/recovery/plan.go",
+				Old:  "leadership.LeadIn(state.Records)",
+				New:  "0",
+			}},
+			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/recover",
+			"P1|give a later time",
+		},
 		"holding the lease above the durable ceiling": {
 			[]mutant.Edit{{
 				File: leadership + "horizon.go",

@@ -3,6 +3,7 @@ package groupsim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ func TestAClusterBeginsAboveItsFloorAndKeepsTime(t *testing.T) {
 
 // Without a roll, only the wall clocks tell how far the group has got since its disks were saved.
 func TestTimestampsThatAreAheadOfTheClocksDoNotRepeat(t *testing.T) {
-	for _, how := range []string{"failover", "power cut", "old disks", "restore"} {
+	for _, how := range []string{"failover", "power cut", "old disks", "restore", "recover"} {
 		t.Run(how, func(t *testing.T) {
 			playFromFloor(t, 3, 10*time.Minute, func(s scene) {
 				a, _, _ := s.three()
@@ -61,7 +62,19 @@ func TestTimestampsThatAreAheadOfTheClocksDoNotRepeat(t *testing.T) {
 					disks = append(disks, m.SaveDisk())
 				}
 				s.Run(time.Minute)
+				s.watchLag = 10 * time.Minute // The operator gives the true time.
 				switch how {
+				case "recover":
+					for _, m := range s.Members {
+						m.Kill()
+					}
+					a.PutBackDisk(disks[slices.Index(s.Members, a)])
+					clear(s.checker.log)
+					s.powerCut(a)
+					s.Run(time.Second)
+					if err := s.outcomeOf(recoveryRun{asked: a}); err != nil {
+						t.Fatal(err)
+					}
 				case "failover":
 					a.Kill()
 				case "power cut":
