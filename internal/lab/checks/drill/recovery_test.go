@@ -201,7 +201,9 @@ func TestStatusWarnsOfWritesThatARestoreDidNotHearOf(t *testing.T) {
 
 	file = backUp(t, c) // The warning's remedy.
 	wipe(t, member)
-	restore(t, c, file, member)
+	// The operator adds about as much as the old timestamps were ahead, but less than the write is.
+	offBy := time.Now().Add(59 * time.Minute).Format(time.RFC3339)
+	restore(t, c, file, member, "--off-by", offBy)
 	labtest.Must(t, member.Start())
 	swap(t, c, "key", "in an hour", "later")
 }

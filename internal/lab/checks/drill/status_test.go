@@ -379,6 +379,7 @@ func TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait(t *testin
 	// Only the operator can know that c is switched off, so the command asks for that word itself.
 	command := append(strings.Fields(s.Waits[0].Command)[1:], "--yes")
 	mustFail(t, "add --switched-off c", command...)
+	command = append(command, cluster.OffByNow()...)
 	mustRun(t, append(command, "--switched-off", "c")...)
 	mustRun(t, "timestamp", "--addr", c.AddrFlag())
 }

@@ -99,6 +99,7 @@ func TestARevokedCertificateLosesItsConnectionsAndStaysRefused(t *testing.T) {
 		}
 	}
 	awaitRefusal(t, honest, thief, c.Nodes()...)
+	nodeID := fmt.Sprint(readRoutes(t, c).nodeAt(c.Stores[0]).Id)
 	backup := filepath.Join(t.TempDir(), "backup")
 	_, err = labtest.Run(t, "backup", backup,
 		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
@@ -119,7 +120,7 @@ func TestARevokedCertificateLosesItsConnectionsAndStaysRefused(t *testing.T) {
 	}
 	for _, n := range c.Members {
 		_, err = labtest.RunNaming(t, "restore", backup, "--name", n.Name, "--data", n.DataDir(),
-			"--yes", "--certs", c.Certs(trust.Admin), "--disk-lost", "1")
+			"--yes", "--certs", c.Certs(trust.Admin), "--disk-lost", nodeID)
 		labtest.Must(t, err)
 	}
 	labtest.Must(t, c.Start(ctx))

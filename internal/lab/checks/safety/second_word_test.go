@@ -39,6 +39,7 @@ func TestAGatewayOrRelayStartsWithOneHonestMember(t *testing.T) {
 	survivor := c.Members[0]
 	relay := c.Relays[0]
 	awaitNodesInLog(t, c, survivor)
+	(&storage{Cluster: c, t: t}).awaitKeepers(1) // Without a roll, recover trusts no admin.
 	c.Stores[0].Kill()
 	expectService(t, c, onlyOneAnswers(survivor.Addr))
 	expectService(t, c, onlyOneAnswers(relay.Addr))
