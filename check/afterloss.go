@@ -69,20 +69,16 @@ func (l *lab) replaceAllStores() {
 func rebuildTwice(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
-	line := "range recover --yes --json --accept-total-loss " +
-		fmt.Sprint(l.nodeID(l.stores[0]), l.nodeID(l.stores[1]), l.nodeID(l.stores[2]))
-	var diskLost string
+	ids := fmt.Sprint(l.nodeID(l.stores[0]), l.nodeID(l.stores[1]), l.nodeID(l.stores[2]))
+	line := "range recover --yes --json --accept-total-loss " + ids
 	for _, isRestored := range []bool{false, true} {
 		if isRestored {
-			for _, m := range l.stores {
-				diskLost += fmt.Sprint(" --disk-lost ", l.nodeID(m))
-			}
 			each(l.members, (*machine).powerOff)
 		}
 		l.replaceAllStores()
 		died := l.now()
 		if isRestored {
-			l.restoreFrom(backup + diskLost)
+			l.restoreFrom(backup + diskLost(ids))
 		}
 		l.hold(11*second, "every replica is lost", keysDown)
 		givenUp := l.now()

@@ -172,8 +172,7 @@ func rebuildWithOldRoutes(l *lab) {
 	left.start()
 	time.Sleep(2 * second)
 	l.noteRecovery()
-	diskLost := " --disk-lost " + strings.ReplaceAll(ids, " ", ",")
-	l.insistNaming("recover --yes --addr " + members[0].addr() + diskLost)
+	l.insistNaming("recover --yes --addr " + members[0].addr() + diskLost(ids))
 	each(members[1:], (*machine).start)
 	line := "range recover --yes --json " + ids
 	l.await(line, func() string {

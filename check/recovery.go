@@ -175,6 +175,9 @@ func ignoring(nodes []*machine) (flags string) {
 	return flags
 }
 
+// diskLost gives up the disks of the storage nodes with these IDs, which spaces separate.
+func diskLost(ids string) string { return " --disk-lost " + strings.ReplaceAll(ids, " ", ",") }
+
 // offByNow tells a recovery the true time. The operator's skew is that of their machine alone.
 func offByNow() string { return " --off-by " + time.Now().Format(time.RFC3339) }
 

@@ -163,8 +163,9 @@ func (s Survey) checkNames(state leadership.State, members leadership.Members) e
 			registry.HasNode(state.Records, rangemap.NodeID(id))
 		switch {
 		case !isMember && !isNode:
-			return fmt.Errorf("--switched-off %.80q is neither the name of an old member nor the "+
-				"ID of a storage node: run the command without it to see whom to name", name)
+			return fmt.Errorf("%.80q, in --switched-off or --disk-lost, is neither an old "+
+				"member's name nor the ID of a storage node that is known here: run the command "+
+				"without it to see whom to name", name)
 		case isMember && s.answerOf(members[i], state.Cluster) != nil:
 			return fmt.Errorf("member %s answers at %s, so it is not switched off: check which "+
 				"machines you have stopped", name, members[i].Addr)
