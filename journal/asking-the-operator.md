@@ -58,6 +58,14 @@ To check the caller against the plan is not enough, since the caller chooses who
 of its own. So a plan that may lack the latest roll takes the asked member's own certificate, by serial number. Its name would not do, since a stolen and replaced
 certificate has that too. Another member's certificate is refused before any survey.
 
+## What was played
+
+The script of site-returns is refused, with and without its trigger. In an adapted copy the operator moves one node over and answers the refusal: the old group then gave no
+timestamp in 60 s, and in the control one group served, in order.
+
+The 27 scripts of earlier bugs that run `recover` or `restore` were played once each, on a crowded machine. Fourteen were adapted copies, which add `--switched-off` for a silent
+majority, `--off-by`, or `--disk-lost`. None showed its bug. One could not finish its scene at first, and held on quieter cores.
+
 ## What is left
 
 - A silent minority that has most of the votes, such as the only voter just after a recovery, is replaced unasked, also by an unattended recovery. If it was suspended with
