@@ -81,6 +81,8 @@ func FuzzConnection(f *testing.F) {
 			limit = MaxReport
 		} else if session.WantsCalls {
 			limit = MaxCall
+		} else if session.WantsCheckIns {
+			limit = MaxCheckIn
 		}
 		for frame := (Frame{}); err == nil; frame, err = session.Read() {
 			if len(frame.Body) > limit {

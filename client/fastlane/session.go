@@ -44,6 +44,8 @@ type Session struct {
 	WantsLeaderClock bool
 	// WantsZones tells a frontend that the caller reads zones in a roster.
 	WantsZones bool
+	// WantsCheckIns tells a frontend that the caller would send a CheckIn in place of a Check.
+	WantsCheckIns bool
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
@@ -85,6 +87,10 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
+	s.WantsCheckIns = Features(hello.Serial)&FeatureCheckIns != 0
+	if s.WantsCheckIns {
+		s.maxFrame = headerSize + MaxCheckIn
+	}
 	if s.WantsCalls {
 		s.maxFrame = headerSize + MaxCall
 	}

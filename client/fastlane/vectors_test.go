@@ -97,6 +97,41 @@ type bodyFields struct {
 	Proof          hexBytes      `json:"proof,omitempty"`
 	Roster         []entryFields `json:"roster,omitempty"`
 	Reason         string        `json:"reason,omitempty"`
+	Hold           uint64        `json:"hold,string,omitempty"`
+	RosterPlace    uint16        `json:"roster_place,omitempty"`
+	Report         *reportFields `json:"report,omitempty"`
+}
+
+// reportFields is SelfReport, with names and units for JSON.
+type reportFields struct {
+	ID            uint64          `json:"id,string"`
+	Name          string          `json:"name"`
+	Zone          string          `json:"zone"`
+	Version       string          `json:"version"`
+	PeriodMillis  int64           `json:"period_ms"`
+	Requests      uint32          `json:"requests"`
+	MedianMicros  int64           `json:"median_wait_us"`
+	P99Micros     int64           `json:"p99_wait_us"`
+	LongestMicros int64           `json:"longest_wait_us"`
+	Failing       []failingFields `json:"failing"`
+}
+
+type failingFields struct {
+	Node      uint64 `json:"node,string"`
+	ForMillis int64  `json:"for_ms"`
+	Calls     uint32 `json:"calls"`
+}
+
+func fieldsOfReport(r SelfReport) *reportFields {
+	fields := &reportFields{
+		r.ID, r.Name, r.Zone, r.Version, r.Period.Milliseconds(), r.Requests,
+		r.MedianWait.Microseconds(), r.P99Wait.Microseconds(), r.LongestWait.Microseconds(), nil,
+	}
+	for _, failing := range r.Failing {
+		fields.Failing = append(fields.Failing,
+			failingFields{failing.Node, failing.For.Milliseconds(), failing.Calls})
+	}
+	return fields
 }
 
 // entryFields is Frontend, with names for JSON.
@@ -243,6 +278,9 @@ func frameVectors(t *testing.T) (all []frameVector) {
 	reply.Proof = goodProof()
 	add("Answer with a proof", Answer, 5, reply.Append(nil, true))
 	add("Goodbye", Goodbye, 0, []byte("a count of 0 timestamps is out of range"))
+	add("CheckIn", CheckIn, 1, CheckInBody{Hold: vectorLast, RosterPlace: 3}.Append(nil))
+	add("CheckIn with a self-report", CheckIn, 2,
+		CheckInBody{Report: exampleReport.Append(nil)}.Append(nil))
 	return all
 }
 
@@ -286,6 +324,15 @@ func decodeBody(t *testing.T, f Frame) (fields bodyFields) {
 		}
 	case Goodbye:
 		fields.Reason = string(f.Body)
+	case CheckIn:
+		var checkIn CheckInBody
+		var report SelfReport
+		checkIn, ok = f.CheckIn()
+		fields = bodyFields{Hold: uint64(checkIn.Hold), RosterPlace: checkIn.RosterPlace}
+		if len(checkIn.Report) > 0 {
+			ok = report.Parse(checkIn.Report)
+			fields.Report = fieldsOfReport(report)
+		}
 	}
 	if !ok {
 		t.Fatalf("%+v cannot be decoded", f)

@@ -14,6 +14,7 @@ import fastlane
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 VECTORS = json.loads((ROOT / "client/fastlane/testdata/vectors.json").read_text())
+CHECK_IN = 32
 
 
 def decode_roster(body):
@@ -25,6 +26,26 @@ def decode_roster(body):
         entries.append({"address": body[16:16 + length].decode(), **dict(zip(names, values))})
         body = body[16 + length:]
     return entries
+
+
+def decode_report(body):
+    texts = {2: "name", 3: "zone", 4: "version"}
+    numbers = {5: ("period_ms", "requests"),
+               6: ("median_wait_us", "p99_wait_us", "longest_wait_us")}
+    report = {}
+    while body:
+        tag, value, body = body[0], body[2:2 + body[1]], body[2 + body[1]:]
+        if tag == 1:
+            report["id"] = str(fastlane.decode_number(value))
+        elif tag in texts:
+            report[texts[tag]] = value.decode()
+        elif tag in numbers:
+            report.update(zip(numbers[tag], struct.unpack_from(f"<{len(numbers[tag])}I", value)))
+        elif tag == 7:
+            node, for_ms, calls = struct.unpack_from("<QII", value)
+            failing = {"node": str(node), "for_ms": for_ms, "calls": calls}
+            report.setdefault("failing", []).append(failing)
+    return report
 
 
 def decode_fields(frame):
@@ -46,6 +67,10 @@ def decode_fields(frame):
                   "proof": body[16:].hex()}
     elif frame.kind == fastlane.GOODBYE:
         fields = {"reason": body.decode()}
+    elif frame.kind == CHECK_IN:
+        hold, place = struct.unpack_from("<QH", body)
+        fields = {"hold": hold and str(hold), "roster_place": place,
+                  "report": decode_report(body[10:])}
     return {name: value for name, value in fields.items() if value}
 
 

@@ -254,6 +254,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsZones {
 			s.Features |= fastlane.FeatureZones
 		}
+		if s.WantsCheckIns && s.frontend == "" {
+			s.Features |= fastlane.FeatureCheckIns
+		}
 		if s.frontend == "" {
 			s.Charge = func(bytes int) { port.ChargeAnswer(conn, bytes) }
 		}
@@ -342,6 +345,15 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			if err := s.calls.take(f); err != nil {
 				return err
 			}
+			continue
+		}
+		if f.Kind == fastlane.CheckIn && s.Features&fastlane.FeatureCheckIns != 0 {
+			if err := fe.takeCheckIn(s, now, f); err != nil {
+				return err
+			}
+			paidUntil += checkCost
+			fe.awaitCheck(s, conn, now)
+			s.SendInline(fe.rosterFor(s))
 			continue
 		}
 		if f.Kind == fastlane.Check {
