@@ -55,7 +55,7 @@ func extendedMessages() []any {
 	joining := new(metapb.Store)
 	held := new(metapb.Store)
 	protocol.SetJoin(joining, protocol.Join{})
-	protocol.AddCorroborates(joining)
+	protocol.AddAbilities(joining, protocol.AllAbilities)
 	protocol.AddTakenIn(joining, 1)
 	protocol.AddRetired(joining)
 	protocol.SetHolder(held, "name")

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -124,15 +125,15 @@ func (l *Leader) RefusesClientGo() (bool, error) {
 	if err != nil || !refuses {
 		return false, err
 	}
-	hasStockNodes, err := l.hasStockNodes()
+	hasStockNodes, err := l.someNodeLacks(protocol.GuardsClientGo)
 	return !hasStockNodes, err
 }
 
-// hasStockNodes says whether any storage node speaks only PD's protocol, as TiKV does.
-func (l *Leader) hasStockNodes() (found bool, _ error) {
+// someNodeLacks says whether a storage node that may still run lacks an ability, as TiKV does.
+func (l *Leader) someNodeLacks(ability protocol.Abilities) (found bool, _ error) {
 	err := l.besideLookups(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
-			found = found || (node.Record.IsStock() && !node.Record.Gone())
+			found = found || (!node.Record.Can(ability) && !node.Record.Gone())
 		}
 		return nil
 	})

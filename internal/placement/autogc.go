@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file moves the safe point as package gc directs. That package's comment has the argument.
@@ -113,7 +114,8 @@ func (l *Leader) awaitsHolds(policy gc.Policy) bool {
 
 func (l *Leader) advanceSafePoint() error {
 	// A stock node collects at the safe point, and trusts its mover to have resolved all locks.
-	if hasStockNodes, err := l.hasStockNodes(); hasStockNodes || err != nil {
+	hasStockNodes, err := l.someNodeLacks(protocol.SearchesLocks)
+	if hasStockNodes || err != nil {
 		return err
 	}
 	now, err := l.member.Timestamp(l.ctx)
@@ -153,13 +155,13 @@ func (l *Leader) ResolvedSafePoint(ctx context.Context) (uint64, error) {
 		return safePoint, err
 	}
 	record, err := l.gcRecord()
-	hasStockNodes, nodesErr := l.hasStockNodes()
+	hasStockNodes, nodesErr := l.someNodeLacks(protocol.SearchesLocks)
 	if err != nil || nodesErr != nil {
 		return 0, cmp.Or(err, nodesErr)
 	}
 	if hasStockNodes && safePoint <= record.MovedTo {
 		return 0, fmt.Errorf("%w: locks may be left below the safe point, and a storage node "+
-			"is not meridian-store: remove that node, or call a client's GC", ErrRefused)
+			"searches for none: remove that node, or call a client's GC", ErrRefused)
 	}
 	return safePoint, nil
 }
@@ -216,7 +218,7 @@ func (l *Leader) GC(ctx context.Context) (GCState, error) {
 		Services:    slices.SortedFunc(maps.Values(points.Services), byAge),
 	}
 	var nodesErr error
-	state.HasStockNodes, nodesErr = l.hasStockNodes()
+	state.HasStockNodes, nodesErr = l.someNodeLacks(protocol.SearchesLocks)
 	return state, l.Shown(ctx, cmp.Or(err, pointsErr, pastErr, nodesErr))
 }
 

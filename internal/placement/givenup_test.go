@@ -115,7 +115,7 @@ func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T
 		}, true},
 		"no range has reported since a failover": {func(g *group) *member {
 			ours := store(3)
-			protocol.AddCorroborates(ours)
+			protocol.AddAbilities(ours, protocol.AllAbilities)
 			want(g.t, "registering", g.members[0].put(ours), nil)
 			g.members[1].lead()
 			return g.members[1]

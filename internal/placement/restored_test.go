@@ -72,7 +72,7 @@ func TestANodeThatOnlyTheRollNamesIsNotTakenForTiKV(t *testing.T) {
 	a := newGCScene(newGroup(t)).members[0]
 	backup := a.Records("")
 	newer := store(7)
-	protocol.AddCorroborates(newer)
+	protocol.AddAbilities(newer, protocol.AllAbilities)
 	want(t, "the start's refusal", a.startAtItsAddress(newer), nil)
 
 	a.restore(backup)

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file says which of placement's records the roll carries (package roll), and puts them back
@@ -108,11 +109,11 @@ func knownRebuild(records map[string][]byte, sinceID uint64) uint64 {
 // rolledNode is the part of a registry.Record that the roll carries, under the same keys.
 type rolledNode struct {
 	rangemap.NodeRecord
-	Holder          string `json:"holder,omitempty"`
-	Corroborates    bool   `json:"corroborates,omitempty"`
-	Retired         bool   `json:"retired,omitempty"`
-	IsCommonWitness bool   `json:"common_witness,omitempty"`
-	TurnedAway      bool   `json:"turned_away,omitempty"`
+	Holder string `json:"holder,omitempty"`
+	registry.Declared
+	Retired         bool `json:"retired,omitempty"`
+	IsCommonWitness bool `json:"common_witness,omitempty"`
+	TurnedAway      bool `json:"turned_away,omitempty"`
 	// MaintenanceTimes is nil in an earlier release's roll, which says nothing of maintenance.
 	MaintenanceTimes *maintenanceTimes `json:"maintenance_times,omitempty"`
 }
@@ -163,7 +164,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 	}
 	record := n.record
 	rolled := rolledNode{
-		record.NodeRecord, record.Holder, record.Corroborates, record.Retired,
+		record.NodeRecord, record.Holder, record.Declared, record.Retired,
 		record.IsCommonWitness, record.TurnedAway,
 		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
@@ -214,7 +215,7 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 			IsOff:     record.SwitchedOff,
 			IsLeaving: record.Lost || record.State == rangemap.Draining,
 			IsSilent:  silences[record.ID] != 0 || isUnheard,
-			IsForeign: !record.Corroborates,
+			IsForeign: !record.Can(protocol.KeepsRoll),
 
 			IsInMaintenance: record.Maintenance,
 		})
@@ -294,7 +295,7 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.NoteMove(later.Addr)
 		record.NodeRecord = later.NodeRecord
 		record.Holder = later.Holder
-		record.Corroborates = later.Corroborates
+		record.Declared = later.Declared
 		record.Retired = later.Retired
 		record.IsCommonWitness = later.IsCommonWitness
 		record.TurnedAway = later.TurnedAway

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file keeps each storage node's notaries in the log, and tells the node of them. Package
@@ -81,7 +82,7 @@ func (l *Leader) loadSeats(records map[string][]byte) error {
 }
 
 func (l *Leader) hasSeats(node *registry.Node) bool {
-	return node != nil && !node.Record.IsStock() &&
+	return node != nil && node.Record.Can(protocol.Notarizes) &&
 		node.Record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
 }
 

@@ -186,7 +186,9 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"the roll has no maintenance", inPlacement, "TestARestoreKeepsJust", "of maintenance left",
 			"internal/placement/roll.go", "later.MaintenanceTimes != nil", "false"},
 		{"a node from the roll is TiKV", inPlacement, "TestANodeThatOnlyThe", "collection stops",
-			"internal/placement/registry/record.go", " && !r.Corroborates }", " }"},
+			"internal/placement/registry/abilities.go", "return has.Has(ability)",
+			"return has.Has(ability) &&\n" +
+				"(r.Incarnations.Incarnation.Run != 0 || ability&impliedByIncarnation == 0)"},
 		{"readers do not wait", inPlacement, "TestWhateverWasTold", "a recovery",
 			"internal/placement/leader.go", "if isShown {", "if isShown && false {"},
 		{"a new leader shows what it inherits", inPlacement, "TestWhateverWasTold", "a recovery",

@@ -256,7 +256,7 @@ func (c Config) describe(who identity) *metapb.Store {
 		})
 	}
 	protocol.SetJoin(node, protocol.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
-	protocol.AddCorroborates(node)
+	protocol.AddAbilities(node, protocol.AllAbilities)
 	protocol.AddTakenIn(node, who.TakenIn)
 	if who.Retired {
 		protocol.AddRetired(node)

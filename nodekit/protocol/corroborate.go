@@ -3,7 +3,6 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -16,8 +15,7 @@ import (
 // says so when it registers. Requests and answers travel on the node's report stream. The node
 // begins that stream with an empty list of answers, which tells the coordinator whose stream it is.
 const (
-	corroboratesField protowire.Number = 7101 + iota
-	questionNumbersField
+	questionNumbersField protowire.Number = 7102 + iota
 	questionRangesField
 	answersField
 )
@@ -49,17 +47,6 @@ const (
 type Answer struct {
 	Number  uint64
 	Verdict Verdict
-}
-
-// AddCorroborates says, in a node's description, that it answers corroboration requests. It must
-// follow SetJoin.
-func AddCorroborates(store *metapb.Store) {
-	store.XXX_unrecognized = append(store.XXX_unrecognized, tuple.Field(corroboratesField)...)
-}
-
-// Corroborates says whether a node answers corroboration requests.
-func Corroborates(store *metapb.Store) bool {
-	return store != nil && tuple.Read(store.XXX_unrecognized, corroboratesField)
 }
 
 // SetCorroborationRequests makes a message to a node carry requests instead of a command.

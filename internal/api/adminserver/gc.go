@@ -32,7 +32,7 @@ func describeGC(r *http.Request, leader *placement.Leader) (any, error) {
 	case !state.IsOn():
 		// Nothing would move the safe point, so nothing holds it back.
 	case state.HasStockNodes:
-		answer.HeldBy = "a storage node that is not meridian-store, and so resolves no locks"
+		answer.HeldBy = "a storage node that does not search for locks, and so resolves none"
 	case len(answer.Holds) > 0 && answer.Holds[0].Timestamp < state.Due:
 		answer.HeldBy = answer.Holds[0].Holder + " has a hold"
 	case state.AwaitsHolds && state.Due > state.SafePoint:

@@ -26,8 +26,9 @@ type Joiner struct {
 	Claim   pdext.Claim
 	// OtherAddrs are empty for Meridian's own storage nodes.
 	OtherAddrs OtherAddrs
-	// Corroborates and Retired are as in the node's record.
-	Corroborates, Retired bool
+	Abilities  protocol.Abilities
+	// Retired is as in the node's record.
+	Retired bool
 	// MaxFormatLevel is the newest format level that the process reads.
 	MaxFormatLevel int
 	// TakenIn is as in protocol.AddTakenIn.
@@ -40,7 +41,7 @@ func JoinerOf(caller trust.Caller, store *metapb.Store) (Joiner, error) {
 	j := Joiner{
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
 		Caller: caller, Join: protocol.JoinOf(store),
-		Corroborates: protocol.Corroborates(store), TakenIn: protocol.TakenIn(store),
+		Abilities: protocol.AbilitiesOf(store), TakenIn: protocol.TakenIn(store),
 		Retired: protocol.IsRetired(store),
 		OtherAddrs: OtherAddrs{
 			Status: store.GetStatusAddress(), Peer: store.GetPeerAddress(),
@@ -201,7 +202,7 @@ func (t *Table) Admit(
 	record.Labels = j.Labels
 	record.Version = j.Version
 	record.OtherAddrs = j.OtherAddrs
-	record.Corroborates = j.Corroborates
+	record.Declared = declare(j.Abilities)
 	record.ReturnedRetired = j.Retired
 	if j.Retired {
 		// A restore has forgotten its removal. A drain ends only once every range has reported, so

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // maxNamedNodes is how many nodes a refusal names.
@@ -22,8 +23,8 @@ func (t Nodes) CheckAllRead(level int, since time.Duration) error {
 	var silent, behind []rangemap.NodeID
 	for id, node := range t {
 		switch {
-		case node.Record.Gone() || node.Record.IsStock():
-			// It is TiKV, or it must register before it can run again.
+		case node.Record.Gone() || !node.Record.Can(protocol.FollowsFormat):
+			// Its disk is its own affair, or it must register before it can run again.
 		case node.MaxFormatLevel == 0:
 			silent = append(silent, id)
 		case node.MaxFormatLevel < level:

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // This file is the coordinator's part in the protocol that package incarnation describes. Every
@@ -61,7 +62,7 @@ func (r Record) mayBeRunning(j Joiner) bool {
 	incumbent := r.Incarnations.Incarnation.Run
 	rival := j.Claim.AsksForGrant() && incumbent != j.Claim.Incarnation.Run
 	// A record that comes from the roll names no process, but one may run at its address.
-	mayHaveIncumbent := incumbent != 0 || (!r.IsStock() && r.Addr != j.Addr)
+	mayHaveIncumbent := incumbent != 0 || (r.Can(protocol.Incarnates) && r.Addr != j.Addr)
 	return rival && mayHaveIncumbent && r.Incarnations.End == 0
 }
 

@@ -32,8 +32,7 @@ type Record struct {
 	MaintenanceDeadline time.Duration `json:"maintenance_deadline_ns,omitempty"`
 	// MaintenanceLasting is for how long that deadline was set.
 	MaintenanceLasting time.Duration `json:"maintenance_lasting_ns,omitempty"`
-	// Corroborates says that the node answers questions about other nodes' reports.
-	Corroborates bool `json:"corroborates,omitempty"`
+	Declared
 	// Holder names the one certificate that may speak for the node. Once set, it never changes.
 	Holder       string             `json:"holder,omitempty"`
 	Incarnations incarnation.Record `json:"incarnations,omitzero"`
@@ -78,10 +77,6 @@ type OtherAddrs struct {
 	Status string `json:"status,omitempty"`
 	Peer   string `json:"peer,omitempty"`
 }
-
-// IsStock says that the node speaks only PD's protocol, as TiKV does. A missing incarnation does
-// not show that alone, since a record that comes from the roll has none.
-func (r Record) IsStock() bool { return r.Incarnations.Incarnation.Run == 0 && !r.Corroborates }
 
 // ShrinkIfRemoved drops labels that only release 0.1.0 allowed, since a record is kept for ever.
 func (r *Record) ShrinkIfRemoved() {

@@ -50,7 +50,7 @@ func (n *node) describe() *metapb.Store {
 	store := n.store(n.index)
 	protocol.SetJoin(store, protocol.Join{IDFloor: n.rangeID(n.Ranges)})
 	if n.process != nil {
-		protocol.AddCorroborates(store)
+		protocol.AddAbilities(store, protocol.AllAbilities)
 	}
 	return store
 }
