@@ -6,6 +6,7 @@ require (
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/pingcap/kvproto v0.0.0-20260608025309-50b863799195
 	golang.org/x/sync v0.19.0
+	golang.org/x/time v0.3.0
 	google.golang.org/grpc v1.79.3
 	google.golang.org/protobuf v1.36.10
 )

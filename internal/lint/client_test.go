@@ -28,9 +28,10 @@ var txnRequirements = []string{
 	"github.com/pingcap/kvproto", "golang.org/x/sync", "google.golang.org/grpc",
 }
 
+const moduleOfEach = "{{with .Module}}{{.Path}}{{end}}"
+
 func TestTimestampsAloneLinkNothingOfTransactions(t *testing.T) {
-	const moduleOfEach = "{{with .Module}}{{.Path}}{{end}}"
-	linked := goInClient(t, "list", "-deps", "-f", moduleOfEach, ".", "./fake")
+	linked := goIn(t, "client", "list", "-deps", "-f", moduleOfEach, ".", "./fake")
 	for _, path := range strings.Fields(string(linked)) {
 		if path != module+"client" && !slices.Contains(clientRequirements, path) {
 			t.Errorf("a gateway that takes only timestamps and routes links %s", path)
@@ -51,7 +52,7 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 		}
 		Replace []any
 	}
-	if err := json.Unmarshal(goInClient(t, "mod", "edit", "-json"), &goMod); err != nil {
+	if err := json.Unmarshal(goIn(t, "client", "mod", "edit", "-json"), &goMod); err != nil {
 		t.Fatal(err)
 	}
 	if goMod.Go != clientGoVersion || goMod.Toolchain != "" || len(goMod.Replace) > 0 {
@@ -66,7 +67,7 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 	}
 	// This fails if any package or test imports something that go.mod does not provide, such as
 	// a package of the root module.
-	goInClient(t, "list", "-deps", "-test", "./...")
+	goIn(t, "client", "list", "-deps", "-test", "./...")
 }
 
 // `go install PACKAGE@VERSION` ignores go.work, and refuses a go.mod that replaces or excludes a
@@ -101,16 +102,34 @@ func TestPublicModulesRequireNoOtherOfOurs(t *testing.T) {
 	}
 }
 
-func goInClient(t *testing.T, args ...string) []byte {
+func goIn(t *testing.T, dir string, args ...string) []byte {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), "go", args...)
-	cmd.Dir = "../../client"
+	cmd.Dir = "../../" + dir
 	cmd.Env = append(cmd.Environ(), "GOWORK=off")
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
 	output, err := cmd.Output()
 	if err != nil {
-		t.Fatalf("go %s, in client/: %v\n%s", strings.Join(args, " "), err, stderr.String())
+		t.Fatalf("go %s, in %s/: %v\n%s", strings.Join(args, " "), dir, err, stderr.String())
 	}
 	return output
+}
+
+// The module also stands alone: this fails if it imports what its own go.mod does not provide.
+func TestTheKitForNodesLinksNoEngineAndNoRaft(t *testing.T) {
+	allowed := []string{
+		module + "nodekit", "github.com/cespare/xxhash/v2", "github.com/pingcap/kvproto",
+		"github.com/gogo/protobuf", "github.com/golang/protobuf",
+	}
+	// Reading the file here tells go test that a cached result depends on it.
+	if _, err := os.ReadFile("../../nodekit/go.mod"); err != nil {
+		t.Fatal(err)
+	}
+	linked := goIn(t, "nodekit", "list", "-deps", "-test", "-f", moduleOfEach, "./...")
+	for _, path := range strings.Fields(string(linked)) {
+		if !slices.Contains(allowed, path) && !under(path, "golang.org/x", "google.golang.org") {
+			t.Errorf("every storage node would link %s", path)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -75,6 +76,36 @@ func RangeOfReport(report *pdpb.RegionHeartbeatRequest) model.Range {
 		}
 	}
 	return r
+}
+
+// ReportOf is the inverse of RangeOfReport, and leaves the header to the caller. It shares the
+// range's keys.
+func ReportOf(r model.Range) *pdpb.RegionHeartbeatRequest {
+	now := uint64(time.Now().Unix())
+	report := &pdpb.RegionHeartbeatRequest{
+		Region:          RegionOf(r),
+		Term:            r.Term,
+		ApproximateSize: uint64(r.Bytes),
+		BytesRead:       uint64(r.Load.ReadBytes),
+		BytesWritten:    uint64(r.Load.WriteBytes),
+		KeysRead:        uint64(r.Load.ReadKeys),
+		KeysWritten:     uint64(r.Load.WriteKeys),
+		Interval:        &pdpb.TimeInterval{StartTimestamp: now - 1, EndTimestamp: now},
+	}
+	for i, replica := range r.Replicas {
+		peer := report.Region.Peers[i]
+		if replica.Node == r.Leader {
+			report.Leader = peer
+		}
+		if replica.Pending {
+			report.PendingPeers = append(report.PendingPeers, peer)
+		}
+		if replica.Down() {
+			down := &pdpb.PeerStats{Peer: peer, DownSeconds: uint64(replica.DownSeconds)}
+			report.DownPeers = append(report.DownPeers, down)
+		}
+	}
+	return report
 }
 
 // RangeOf translates PD's description of a range.

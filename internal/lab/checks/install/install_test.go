@@ -37,6 +37,7 @@ func TestAUserCanInstall(t *testing.T) {
 		tryPrograms(t, goInstall(t, clone(t), "./cmd/..."))
 	})
 	t.Run("the client without tags", func(t *testing.T) { buildGateway(t, "latest") })
+	t.Run("the kit without tags", func(t *testing.T) { buildNode(t, "latest") })
 
 	for _, prefix := range []string{"", "client/", "nodekit/", "stockclient/"} {
 		run(t, public, "git", "tag", prefix+tag)
@@ -45,6 +46,7 @@ func TestAUserCanInstall(t *testing.T) {
 		tryPrograms(t, goInstall(t, t.TempDir(), module+"/cmd/...@"+tag))
 	})
 	t.Run("the client by version", func(t *testing.T) { buildGateway(t, tag) })
+	t.Run("the kit by version", func(t *testing.T) { buildNode(t, tag) })
 }
 
 // publish returns a repository that has this checkout's HEAD and no tags. For the rest of the test,
@@ -113,6 +115,20 @@ func buildGateway(t *testing.T, query string) {
 	run(t, dir, "go", "build")
 	if strings.Contains(run(t, dir, "go", "mod", "graph"), module+"@") {
 		t.Error("a gateway inherits the requirements of the servers")
+	}
+}
+
+// buildNode builds the example of package nodekit in a new module.
+func buildNode(t *testing.T, query string) {
+	dir := t.TempDir()
+	run(t, dir, "cp", filepath.Join(clone(t), "nodekit/example_test.go"), ".")
+	run(t, dir, "go", "mod", "init", "engine.test")
+	run(t, dir, "go", "get", module+"/nodekit@"+query)
+	run(t, dir, "go", "mod", "tidy")
+	run(t, dir, "go", "test")
+	graph := run(t, dir, "go", "mod", "graph")
+	if strings.Contains(graph, module+"@") || strings.Contains(graph, "pebble") {
+		t.Error("a storage node inherits the requirements of the servers")
 	}
 }
 

@@ -1,0 +1,204 @@
+package nodekit
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/ledgerline/meridian/nodekit/coord"
+)
+
+// Config says who and where a node is.
+type Config struct {
+	// Coordinators has the addresses of the cluster's members, as host:port.
+	Coordinators []string
+	// TLS has the cluster's authority, and a certificate with the role store. The client module's
+	// LoadCertificates(dir).CoordinatorTLS() gives one that follows renewals. It is nil only for a
+	// cluster without TLS.
+	TLS *tls.Config
+	// Dir is where the kit keeps the node's ID, in a file of its own. Use the engine's directory.
+	Dir string
+	// Addr is the host:port at which gateways and other nodes reach the engine.
+	Addr string
+	// Labels say which failures the node shares with others: "zone", "rack" and "host".
+	Labels map[string]string
+	// CopyBytesPerS is the most that the node can send in all its copies together. If it is 0, only
+	// the cluster's budgets apply.
+	CopyBytesPerS uint64
+}
+
+// maxAnswerBytes has room for the list of as many nodes as a cluster may have.
+const maxAnswerBytes = 128 << 20
+
+// Join returns the node that config.Dir belongs to. An empty directory gets a new ID. Join waits
+// for the coordinator until ctx ends.
+func Join(ctx context.Context, config Config) (*Node, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	saved, err := loadState(config.Dir)
+	if err == nil && saved.Node == 0 {
+		saved.Cluster, err = config.awaitCluster(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, began: time.Now(), state: saved}
+	n.client = coord.New(coord.Config{Seeds: config.Coordinators, Dial: config.dial, Now: n.now})
+	n.client.Joined.Store(saved.Cluster)
+	n.copies = newCopies(config.CopyBytesPerS, n.now)
+	err = n.client.Retry(ctx, saved.Cluster, func(c *coord.Leader) error { return n.join(ctx, c) })
+	if err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// join takes the steps that package coord describes, but for registering. That waits for Run, which
+// knows the engine's abilities.
+func (n *Node) join(ctx context.Context, c *coord.Leader) error {
+	s := &n.state
+	if s.Node == 0 {
+		nodes, err := c.ListNodes(ctx)
+		if err != nil {
+			return err
+		}
+		s.Node, s.Offered, err = c.NewID(ctx, nodes)
+		if err == nil {
+			err = s.save(n.config.Dir)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	n.id = NodeID(s.Node)
+	if s.Offered == nil {
+		return nil
+	}
+	isTaken, err := c.OfferFirstRange(ctx, n.describe(0), s.Offered)
+	if err != nil {
+		return err
+	}
+	if isTaken {
+		s.First = s.Offered
+	}
+	s.Offered = nil
+	return s.save(n.config.Dir)
+}
+
+func (c Config) check() error {
+	if len(c.Coordinators) == 0 || c.Dir == "" {
+		return errors.New("nodekit.Config needs Coordinators, a Dir and an Addr")
+	}
+	for _, addr := range append([]string{c.Addr}, c.Coordinators...) {
+		if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" {
+			return fmt.Errorf("%q in nodekit.Config is no address: give host:port", addr)
+		}
+	}
+	return nil
+}
+
+func (c Config) dial(addr string) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if c.TLS != nil {
+		security = credentials.NewTLS(onlyMembers(c.TLS))
+	}
+	redial := backoff.DefaultConfig
+	redial.BaseDelay = coord.MaxRetryPause / 10
+	redial.MaxDelay = coord.MaxRetryPause
+	return grpc.NewClient("passthrough:///"+addr,
+		grpc.WithTransportCredentials(security),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{
+			Time: 10 * time.Second, Timeout: coord.CallTimeout,
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: redial, MinConnectTimeout: coord.CallTimeout,
+		}))
+}
+
+// onlyMembers keeps any other holder of one of the cluster's certificates from giving commands.
+func onlyMembers(given *tls.Config) *tls.Config {
+	config := given.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		subject := state.PeerCertificates[0].Subject
+		if !slices.Contains(subject.OrganizationalUnit, "member") {
+			return fmt.Errorf("%s is not a member: check Config.Coordinators", subject.CommonName)
+		}
+		if given.VerifyConnection != nil {
+			return given.VerifyConnection(state)
+		}
+		return nil
+	}
+	return config
+}
+
+// awaitCluster finds the cluster that an empty node is to join. Addresses are reused, so to believe
+// the first answer would leave that to a race.
+func (c Config) awaitCluster(ctx context.Context) (uint64, error) {
+	for tries := 0; ; tries++ {
+		found, failure := c.askForClusters(ctx)
+		switch clusters := slices.Collect(maps.Keys(found)); len(clusters) {
+		case 0:
+			if tries%60 == 0 {
+				slog.Warn("waiting for the coordinator", "why", failure)
+			}
+		case 1:
+			return clusters[0], nil
+		default:
+			return 0, fmt.Errorf("%s and %s are of different clusters: take the other cluster's "+
+				"out of Config.Coordinators", found[clusters[0]], found[clusters[1]])
+		}
+		select {
+		case <-time.After(coord.MaxRetryPause):
+		case <-ctx.Done():
+			return 0, errors.Join(context.Cause(ctx), failure)
+		}
+	}
+}
+
+// askForClusters returns an address for each cluster that answers, and why the others did not.
+func (c Config) askForClusters(ctx context.Context) (found map[uint64]string, failure error) {
+	clusters := make([]uint64, len(c.Coordinators))
+	failures := make([]error, len(c.Coordinators))
+	var asking sync.WaitGroup
+	for i, addr := range c.Coordinators {
+		asking.Go(func() { clusters[i], failures[i] = c.askForCluster(ctx, addr) })
+	}
+	asking.Wait()
+	found = map[uint64]string{}
+	for i, cluster := range clusters {
+		if cluster != 0 {
+			found[cluster] = c.Coordinators[i]
+		}
+	}
+	return found, errors.Join(failures...)
+}
+
+func (c Config) askForCluster(ctx context.Context, addr string) (uint64, error) {
+	conn, err := c.dial(addr)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	answer, err := coord.Call(ctx, pdpb.NewPDClient(conn).GetMembers, new(pdpb.GetMembersRequest))
+	if cluster := answer.GetHeader().GetClusterId(); cluster != 0 {
+		return cluster, nil
+	}
+	return 0, errors.Join(fmt.Errorf("%s names no cluster", addr), err)
+}

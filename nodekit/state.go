@@ -1,0 +1,76 @@
+package nodekit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/nodekit/coord"
+	"github.com/ledgerline/meridian/nodekit/model"
+)
+
+const stateFile = "meridian-node.json"
+
+// state is all that the kit keeps on the disk. An empty directory never takes over an earlier
+// node's ID, because that node has voted, and the new one cannot know how.
+type state struct {
+	Cluster uint64 `json:"cluster,string"`
+	Node    uint64 `json:"node"`
+	// Offered is the first range that the node offers a new cluster, until it knows whether the
+	// offer was taken. First is that range from then until the engine has it.
+	Offered *metapb.Region `json:"offered,omitempty"`
+	First   *metapb.Region `json:"first,omitempty"`
+	// Fence is the highest that any coordinator has shown.
+	Fence model.Fence `json:"fence"`
+}
+
+// loadState returns the zero state for a directory that has none.
+func loadState(dir string) (s state, err error) {
+	path := filepath.Join(dir, stateFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		return s, err
+	}
+	if json.Unmarshal(data, &s) != nil || s.Cluster == 0 || s.Node == 0 {
+		return s, fmt.Errorf("%s is damaged: start with an empty directory and no data, "+
+			"to join as a new node", path)
+	}
+	return s, nil
+}
+
+// save replaces the file in one step. A failure ends the node, which could not otherwise remember a
+// fence that it has acted on.
+func (s state) save(dir string) error {
+	data, _ := json.Marshal(s) // These types cannot fail.
+	path := filepath.Join(dir, stateFile)
+	err := os.WriteFile(path+".new", data, 0o600)
+	if err == nil {
+		err = syncPath(path + ".new")
+	}
+	if err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	if err == nil {
+		err = syncPath(dir)
+	}
+	if err != nil {
+		return coord.Fatal(err)
+	}
+	return nil
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
