@@ -32,7 +32,8 @@
 //   - With a [Corroborator], one node that is faulty or stolen cannot change a route alone.
 //
 // A node of this package does not keep the roll, has no notaries to expose an old copy of its disk,
-// and takes no part in `meridian range recover`. Only meridian-store does those.
+// and takes no part in `meridian range recover`. Nor does it learn of revoked certificates, so it
+// believes a member's until that expires. Only meridian-store does those things.
 //
 // # The packages below this one
 //

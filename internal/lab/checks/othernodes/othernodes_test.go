@@ -104,9 +104,12 @@ func (f *fleet) await(check func() error) {
 
 func (f *fleet) operate(args ...string) {
 	f.t.Helper()
+	args = append(args, "--addr", f.AddrFlag(), "--certs", f.Certs(trust.Admin))
+	if f.IsLone() {
+		args = append(args, "--lone-member")
+	}
 	labtest.Await(f.t, func() error {
-		_, err := labtest.Run(f.t,
-			append(args, "--addr", f.AddrFlag(), "--certs", f.Certs(trust.Admin))...)
+		_, err := labtest.Run(f.t, args...)
 		return err
 	})
 }
@@ -194,7 +197,7 @@ func TestAnEmptyDirectoryIsANewNodeAndADrainedOneStops(t *testing.T) {
 	f.awaitUsed(empty)
 
 	removed := f.nodes[1]
-	f.operate("drain", fmt.Sprint(removed.id))
+	f.operate("drain", fmt.Sprint(removed.id), "--yes")
 	select {
 	case <-removed.ended:
 	case <-labtest.Context(t).Done():
