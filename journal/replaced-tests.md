@@ -31,9 +31,9 @@ The 17 mutants that moved tests catch died in the simulation too. The suite stil
 | `TestAStorageNodeThatCannotReachTheLeaderReportsThroughAFollower` also asks again if the leader has no report of the range yet. | It failed if an election came just before it read the term. A report that never arrives still fails it, at its timeout. |
 | `TestARevokedStorageNodeIsNotCalled` reads at a timestamp from before the revocation. | It revokes the only keeper, so a pause of the member stopped the timestamps, and no call was made. P8 assumes the keepers. |
 | `TestARevokedCertificateLosesItsConnectionsAndStaysRefused` asks for its node's ID. | It assumed 1, which does not hold after an election. |
-| `TestAGatewayOrRelayStartsWithOneHonestMember` first waits for a roll. | Without one, `recover` now refuses an admin's certificate. |
+| `TestAGatewayOrRelayStartsWithOneHonestMember` and `TestASecuredGroupIsRecoveredByAnAdminOnly` first wait for a roll. | Without one, `recover` now refuses an admin's certificate. |
 | `TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait` and the second restore of `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` give `--off-by`. | Both commands now ask for it, also on real processes. The restore states a time before that of the write. |
-| Tests with `//suite:steady` get a third seed without pauses. | Each needs one leader for longer than pauses allow. They had no planted pauses before either. |
+| Tests with `//suite:steady` get a third seed without pauses. | Each needs a leader that stays, for the reason that its mark gives. They had no planted pauses before either. |
 
 ## Four changes that came with the last fixes
 

@@ -6,7 +6,7 @@ replaced, so a crowded machine caused elections at moments that nobody could rep
 **Choice.** The suite runs those tests, unchanged, on a small Linux in memory (`internal/lab/sim/simos`). It sits below Go's package `syscall`,
 on [the seeded runtime](storage-simulator.md). Each test runs on three fixed seeds, and on the third its members pause at random.
 
-**Result.** About 410 tests moved. A failure replays from its seed. The pauses found one bug, two tests that assumed a lasting leader, and
+**Result.** About 410 tests moved. A failure replays from its seed. The pauses found one bug, five tests with a hidden assumption about timing, and
 several waits that begin again with each leader.
 
 ## Where to put the seam
@@ -60,6 +60,9 @@ Callers that run flat out make the simulation slower than real time, since each 
 | `TestOneKeysVersionsAreNotSplitForEver` | A range stayed unrepaired for 100 s, with a new leader about every 5 s. | Steady. |
 | `TestTheClusterResolvesLocksBeforeItCollects`, `TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` | With such short terms, garbage was not collected beside a dead node, and `status` named no old lock, for two minutes. | Steady. |
 | `TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers` | It counts renewals within one term. | Steady. |
+| `TestAFalseRouteDestroysNothingAndCanBePurged`, `TestAReplicaCannotChangeARouteOnItsOwnWord` | They passed, but took up to 112 and 37 s, against 16 and 13 s without pauses. I did not find which wait grew. | Steady. |
+| `TestARestoreStartsAboveTheIDOfANodeThatCameWhileTheKeepersWereAway` | A storage node logs one failure in 60. If that is an election, the lasting reason goes unsaid for minutes. | Steady. |
+| `TestARevokedCertificateLosesItsConnectionsAndStaysRefused`, `TestAGatewayOrRelayStartsWithOneHonestMember`, `TestASecuredGroupIsRecoveredByAnAdminOnly` | They assumed a node's ID, or that a roll is made at once. | Mended. |
 
 *Steady* means `//suite:steady`: no pauses. Those waits cost time and no right answer, but **repair and garbage collection can starve while leaders change every few seconds.** That is not fixed.
 

@@ -19,8 +19,8 @@ const (
 	// realDirective, as in //suite:real REASON, keeps a test on real processes. In the comment of a
 	// helper, it does that for every test which calls the helper.
 	realDirective = "real"
-	// steadyDirective, as in //suite:steady REASON, is for a scene that needs one leader for longer
-	// than members that pause allow. It gets another seed in place of one that pauses them.
+	// steadyDirective, as in //suite:steady REASON, is for a scene that needs a leader that stays.
+	// It gets another seed in place of one on which members pause.
 	steadyDirective = "steady"
 	// simulatedSuffix follows a scene's name in the timings of its simulated runs.
 	simulatedSuffix = "@simulated"

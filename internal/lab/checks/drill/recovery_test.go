@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -35,6 +36,19 @@ func backUp(t *testing.T, c *cluster.Cluster) (file string) {
 	file = filepath.Join(t.TempDir(), "backup")
 	operate(t, c, "backup", file, "--addr", c.AddrFlag())
 	return file
+}
+
+func awaitRoll(t *testing.T, c *cluster.Cluster) {
+	labtest.Await(t, func() error {
+		file, err := os.ReadFile(backUp(t, c))
+		labtest.Must(t, err)
+		state, err := recovery.DecodeBackup(file)
+		labtest.Must(t, err)
+		if ledger, _ := roll.LedgerIn(state.Records); !ledger.IsSettled {
+			return fmt.Errorf("the roll is %+v", ledger)
+		}
+		return nil
+	})
 }
 
 func wipe(t *testing.T, members ...*cluster.Node) {
@@ -342,6 +356,7 @@ func TestASecuredGroupIsRecoveredByAnAdminOnly(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true})
 	awaitNodes(t, c, 1)
 	awaitVoters(t, c, c.Members...)
+	awaitRoll(t, c) // Without one, recover trusts no admin.
 	mustFail(t, "role admin", "backup", filepath.Join(t.TempDir(), "backup"),
 		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Gateway))
 	wipe(t, c.Members[1:]...)

@@ -31,6 +31,8 @@ func passHorizon(t *testing.T) (s *storage, keepers []*cluster.Node, backup stri
 }
 
 // The restore runs under slow clocks, and never hears of the new node.
+//
+//suite:steady The node logs one failure in 60, and that must not be a pause.
 func TestARestoreStartsAboveTheIDOfANodeThatCameWhileTheKeepersWereAway(t *testing.T) {
 	s, keepers, backup := passHorizon(t)
 	joiner := s.addMachine()
