@@ -309,8 +309,6 @@ These come from independent checks by models, on a crowded machine. None has a t
 | If the majority needs a member whose syncs take 5 to 9 s, timestamps stop, and `status` blames the storage nodes. | Seen, at 65ee0746 too. |
 | `TestSimulatorRepeatsItself` failed once, for seed 1 with a trace. | Seen on an overloaded machine. 24 more runs of that seed agreed, six of them amid pauses. [The cause is not found](storage-simulator.md#seeds-that-did-not-repeat). |
 | With [five replicas](bugs/five-replicas-stop-at-two-nodes.md), two dead nodes can still stop timestamps: where three zones have three keepers, or where two of four are left and an election leaves the log unproven. The fix's test checks neither. | Read, at 1d426ec0. |
-| [An answer from before a pause](bugs/late-answer-hides-rollback.md) renews no support, but `hearLeadersClock` still takes its time, and forgets the skipped time. A member that was put back may so tell too early a time for a floor. No wrong answer was derived. | Read, at 1d426ec0. |
-| An answer to a forgotten message belongs to no contact, but `Step` still sets `confirmed` by it, which `followedAt` and `heardByMajorityAt` count. No wrong answer was derived. | Read, at 1d426ec0. |
 | A follower that pauses for over 0.2 s during every round trip never renews its support. Two of three that are throttled so could stop timestamps, although they answer. | Read, at 1d426ec0. |
 
 ## A relay whose only member is cut from the leader

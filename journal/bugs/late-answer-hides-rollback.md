@@ -17,3 +17,10 @@ A contact also adds up the short pauses since it was last measured, where it too
 **Cost.** After a pause of over 0.2 s, a follower's replies count up to one round trip later. Each message takes a binary search.
 
 **Tests.** `TestCornerStorms` in `groupsim`, and the last two in `leadership/contact_test.go`.
+
+**Two remainders,** found by reading. No wrong answer was derived from either, and no storm has shown one.
+
+- An answer from before a pause renewed no support, but still set the follower's clock, and made it forget the time that it had skipped. A member that was put back could so have told too early a time for a floor. The clock now follows only an answer that would renew support.
+- An answer to a forgotten message still set `confirmed`, on which the leader's lease rests. It now sets nothing there. Testing for a whole contact was the other choice, but would also have dropped honest answers that took over a second.
+
+`leadership/oldanswer_test.go` shows each on three real nodes, with a mutant.

@@ -105,12 +105,12 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 	awaitsWallClocks := m.SkippedMillis > 0 && !m.Leads
 	if m.ClockMillis != 0 && n.learnFromLeader(p, m) && !awaitsWallClocks {
 		// A pause may be a clock that was set after a rollback. Only an answer to what this member
-		// has sent since then is sure to be younger than that.
+		// has sent since then is sure to be younger than that, and to tell the present time.
 		if m.Echo >= n.unsureUntil {
 			n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+			m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
+			n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 		}
-		m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
-		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 		n.inheritDeadline(m)
 	}
 }
