@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/version"
 )
@@ -65,4 +66,12 @@ func TestOneFinalizedNodeShowsThatAnAbsentOneMayHaveNotaries(t *testing.T) {
 			t.Errorf("beside a node at level %d, the answer is %v", level, mayHave)
 		}
 	}
+}
+
+func TestARestoreThatEndsTheRollbackIsCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/placement", "TestARestoredGroupFinalizesOnlyAsFar",
+		"unlike their node", mutant.Edit{
+			File: "internal/placement/format.go",
+			Old:  "RaiseFormatLevel(l.ctx, limit)", New: "RaiseFormatLevel(l.ctx, 1+limit)",
+		})
 }
