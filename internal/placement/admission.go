@@ -46,7 +46,11 @@ func (l *Leader) policyRecords(policy planner.Policy) map[string]any {
 
 // loadAdmission gives a policy back the settings that a rollback has dropped.
 func (l *Leader) loadAdmission(records map[string][]byte, policy *planner.Policy) error {
-	policy.Settings.AdmitUnwrappedPD = l.member.Record(leadership.RefusesUnwrappedKey) == nil
+	admits := l.member.Record(leadership.RefusesUnwrappedKey) == nil
+	if admits && !policy.Settings.AdmitUnwrappedPD {
+		policy.InheritsUnwrappedPD = true
+	}
+	policy.Settings.AdmitUnwrappedPD = admits
 	if l.FormatLevel() >= refusalLevel || policy.Settings.AdmitClientGo {
 		return nil
 	}
@@ -97,8 +101,8 @@ func EndsUnwrappedPD(records map[string][]byte, last *UnwrappedUse) (bool, error
 	switch {
 	case records[leadership.RefusesUnwrappedKey] != nil || stored.ChoseUnwrappedPD:
 		return false, nil
-	case stored.Settings.AdmitUnwrappedPD:
-		// Any change of the policy stores that, whichever setting the operator has named.
+	case stored.Settings.AdmitUnwrappedPD && !stored.InheritsUnwrappedPD:
+		// Release 0.2.0 stores that at any change of the policy, whichever setting was named.
 		return false, fmt.Errorf("%w: PD's unwrapped Go client is served, and the log does not "+
 			"say whether you chose that or an upgrade left it on: %s", ErrRefused, remedy)
 	case last != nil && last.Age <= refusalMemory && !stored.Settings.AdmitClientGo:

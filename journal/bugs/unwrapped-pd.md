@@ -36,8 +36,8 @@ The fix above left every cluster that an earlier release had founded as open as 
 |---|---|
 | The setting is off. | Goes on. |
 | It is on, and an operator has named it in `settings set` on this release. | Goes on, and leaves it on. |
-| It is on, also in the policy's record. | Asks. Release 0.2.0 writes that copy at any change of the policy, so it may be a choice or an accident. |
-| It is on, but not in that record, so nobody has ever set it. | Turns it off, unless such a caller was served in the last 5 minutes. |
+| It is on, also in a record of the policy that 0.2.0 has written. | Asks. Release 0.2.0 writes that copy at any change of the policy, so it may be a choice or an accident. |
+| It is on, but in no such record, so nobody has ever set it. This release notes that when it rewrites the policy, or a mere `pause` would raise the question. | Turns it off, unless such a caller was served in the last 5 minutes. |
 
 The word of a use needs no new message. A frontend that has met an unmarked stream already asks every member for its ruling twice a second, and the question now names the last use. A relay of 0.2.0 cannot, so its question itself counts as one.
 One request in each half second leaves the shortcut in order to be noted.

@@ -32,6 +32,7 @@ func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {
 	}
 	err = leader.ChangePolicy(r.Context(), func(p *planner.Policy) error {
 		p.Settings.AdmitUnwrappedPD = p.ChoseUnwrappedPD // The choice may have been made meanwhile.
+		p.InheritsUnwrappedPD = false
 		done.EndedUnwrappedPD = !p.ChoseUnwrappedPD
 		return nil
 	})

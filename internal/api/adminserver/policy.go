@@ -308,6 +308,7 @@ func putSettings(p *planner.Policy, values map[string]string) error {
 		}
 		if fields[i].value == &p.Settings.AdmitUnwrappedPD {
 			p.ChoseUnwrappedPD = p.Settings.AdmitUnwrappedPD
+			p.InheritsUnwrappedPD = false
 		}
 	}
 	return nil

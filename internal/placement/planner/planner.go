@@ -30,6 +30,9 @@ type Policy struct {
 	// ChoseUnwrappedPD says that an operator has set admit_unwrapped_pd to true by name, so that
 	// finalizing leaves it on. Release 0.2.0 drops this, and the operator is then asked again.
 	ChoseUnwrappedPD bool `json:"chose_unwrapped_pd,omitempty"`
+	// InheritsUnwrappedPD says that the setting is on although nobody has ever set it. If that
+	// release drops this, the operator is asked too.
+	InheritsUnwrappedPD bool `json:"inherits_unwrapped_pd,omitempty"`
 	// KeepsSurplus says that the rules may be out of date, so no range is cut down to its rule. It
 	// is not stored with them (placement/deletions.go).
 	KeepsSurplus bool `json:"-"`

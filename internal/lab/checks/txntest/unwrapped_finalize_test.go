@@ -47,6 +47,7 @@ func expectFinalizing(t *testing.T, c *cluster.Cluster, want string) {
 func TestFinalizingEndsAnAdmissionThatNobodyChose(t *testing.T) {
 	c := startAdmitting(t)
 	install(t, c, servers(t), c.Nodes()...)
+	labtest.Must(t, c.Set(labtest.Context(t), "repair_wait", "7m")) // That is no such choice.
 	expectFinalizing(t, c, "no longer served")
 	awaitTimestamps(t, false, openUnwrapped(t, c.Members[0]), openUnwrapped(t, c.Relays[0]))
 }
