@@ -1512,3 +1512,8 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 | The Spin models | A search that ends within 6 s is compiled by tcc, and has smaller tables. Any other is run as before. | Yes. A search that meets the smaller depth is repeated. All 293 verdicts are the same, and so were the 76 counts of states that we compared. |
 | Tests that need the seeded runtime, or were recorded at over 1 CPU-second or 10 s | They are in `make faults`. `make test` runs no linter, and builds without cgo. | CI runs them all, and the linters, with cgo as before. **`make test` checks much less.** |
 | The dashboard's and the Python client's tests, the linters and Spin | They run beside the suite, and not before it. | Yes, with more contention. |
+
+## Two mutants that the refusal of old answers had masked
+
+[The two remainders](bugs/late-answer-hides-rollback.md) each made up for an older rule in its scene. `uncounted-leader-grants` now also lets a forgotten answer set `confirmed`, and its control run shows that its own rule suffices without that.
+`late-time-is-followed` also lets an answer from before a pause set the clock. Their tests and harms are the same.
