@@ -2,7 +2,7 @@
 
 An adopter's own storage node had to be written from the wire format and our source, and it then got no garbage collection, because one
 unrelated field decided whether a node counted as ours. We moved what every node needs into the public module `nodekit`, in two layers,
-and made nodes declare their abilities one by one. `meridian-store` runs on the lower layer, and an engine of 250 lines on the upper one is
+and made nodes declare their abilities one by one. `meridian-store` runs on the lower layer, and an engine of 234 lines on the upper one is
 placed, split, repaired, restored and collected by a real coordinator under TLS.
 
 ## The problem
@@ -18,7 +18,7 @@ The same logic was in `meridian-store`, as methods of `store.node`, which had 32
 | option | for | against |
 |---|---|---|
 | **One small interface for all,** `meridian-store` included | One path. | The reference node reads its replicas on one loop without a lock, stores the fence in the turn's batch, adds stamps and letters to each heartbeat, and has five tasks of its own with each leader. The interface would need a hook for each, and a stranger would have to read past them. |
-| **Only the event-loop interface** | Nothing is wrapped. | It has 26 methods and a rule about snapshots. Nobody would call that small. |
+| **Only the event-loop interface** | Nothing is wrapped. | It has over 25 methods and a rule about snapshots. Nobody would call that small. |
 | **A second, simple implementation** beside the reference node's | No risk to that node. | Digests, receipts and demanded checks would be written twice, and only one copy would be simulated. |
 | **Two layers** (chosen) | The hard logic is written once, and is simulated. A stranger implements 7 methods. | The lower packages must be public, since another module imports them. |
 
@@ -68,7 +68,7 @@ led there. Each figure is the median of 15, in ms. The two builds ran in turn, o
 
 The path of a read or a write has no new call. We did not time the bank.
 
-`store.node` lost 26 methods. We had hoped for more, but most of its 325 are Raft, copies, merges and the guards of format level 1, which no other node shares.
+`store.node` lost 29 methods. We had hoped for more, but most of its 325 are Raft, copies, merges and the guards of format level 1, which no other node shares.
 
 ## Wrong guesses, and what is left
 
