@@ -29,7 +29,9 @@ Every seeded build has these edits, and an environment variable turns them on. S
 - **The seeded runtime hashed all pointers alike,** so that no map's order depends on addresses. Go splits a map's table at about 1,000 keys, and
   with equal hashes it splits until memory runs out. Each object now gets a byte that counts allocations, and its pointers hash by that.
 - **A collection wakes its caller a varying number of times,** and each wake-up draws from the seeded stream. So the stream is put back afterwards. Collections begin
-  after a count of allocated bytes, since they empty pools, and a new map draws a number too. These were precautions: I saw no run diverge.
+  after a count of allocated bytes, since they empty pools, and a new map draws a number too.
+- **One of 20 scenes did not replay exactly.** In a trace of its system calls, 3 runs of 28 differed from the rest. That count of allocations included the runtime's caches
+  of type assertions and of sudogs, which fill by chance. With those left out, 20 runs of 20 agreed, also in the bytes allocated.
 - **Package-level variables are shared.** Seven must differ, among them the environment and the log. Go's scheduler exchanges them when it turns to another process.
   That took 60 lines, and no edit of the product.
 - **Errors would have made tests vacuous.** `Node.Usage` counts what it cannot read as zero, so a bound on memory would always hold. Whatever is missing therefore ends the scene,

@@ -55,12 +55,16 @@ var kernelEdits = []mutant.Edit{
 
 	// A map cannot hold over 1,000 keys that hash alike, and a scene has larger maps of pointers.
 	// So each object is stamped with a byte that counts allocations, and its pointers hash by that.
+	// The runtime's caches of type assertions and of sudogs fill by chance, so they do not count.
 	{File: "runtime/malloc.go", Old: "\t// Post-malloc debug hooks.\n", New: `
 		if simOS && elemsize > 16 {
-			*simStampOf(uintptr(x)) = 0
-			if gp.bubble != nil {
+			isRuntimes := (typ == nil && needzero) || size == unsafe.Sizeof(sudog{})
+			if gp.bubble != nil && !isRuntimes {
 				simAllocated += uint64(size)
 				simStamp++
+			}
+			*simStampOf(uintptr(x)) = 0
+			if gp.bubble != nil {
 				*simStampOf(uintptr(x)) = simStamp
 			}
 		}
