@@ -44,10 +44,10 @@ These are processor seconds on a 32-core VM whose load average was 100 to 800, s
 | | prototype | this |
 |---|---|---|
 | About 220 tests that both ran, on seed 1. The prototype was timed on another day. | 315 | 553 |
-| All 412, on a seed with pauses | | 1,219 |
+| All, about 410, on one seed. Three such passes: | | 1,219, 1,069 and 859 |
 
 The profile is flat: TLS, JSON and the parsing of command lines lead it, and package `simos` is about 1%. Each simulated host has four cores, and so three loops, where the prototype had one.
-**Three seeds therefore cost nearly as much processor time as one real run did,** which was about 4,100 s for 364 of them. I had expected less. The gain for the schedule is that they never wait,
+**Three seeds therefore cost 65 to 90% of the processor time of one real run,** which was about 4,100 s for 364 of them. I had expected less. The gain for the schedule is that they never wait,
 and can run at the lowest priority, in the time that the real tests leave idle.
 
 Callers that run flat out make the simulation slower than real time, since each round trip takes only 300 µs: three such tests passed 90 s. They stay real, where they also meet true concurrency.
@@ -73,5 +73,6 @@ Pauses that come in spells, with calm between them, would have let those tests p
 ## What is left
 
 - A change to the product changes what each seed does. So a scene that fails on a few seeds in a hundred can still fail a later commit, though it then fails every time. `-fresh` looks for those.
+  Three passes on further seeds with pauses, of 406 scenes each, had two such failures, both dealt with above.
 - About 50 tests need a build at format level 1 or of an old release, and stay real.
 - Mutants that scenes catch run on real processes.
