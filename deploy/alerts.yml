@@ -54,6 +54,16 @@ groups:
         annotations:
           summary: "The frontend at {{ $labels.instance }} holds requests for {{ $value | humanizeDuration }} at p99."
           runbook: docs/runbooks.md#meridianslowtimestamps
+      - alert: MeridianGatewaysWait
+        # Each report of a gateway counts once, so this is a share of gateways, and not of requests.
+        expr: >
+          1 - sum(rate(meridian_gateway_p99_wait_seconds_bucket{le="0.256"}[2m]))
+          / sum(rate(meridian_gateway_p99_wait_seconds_count[2m])) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of gateways measure a p99 wait of over 256 ms."
+          runbook: docs/runbooks.md#meridiangatewayswait
       - alert: MeridianRequestsRefused
         expr: rate(meridian_frontend_refused_total[2m]) > 0.01 * rate(meridian_frontend_answers_total[2m])
         for: 5m

@@ -250,6 +250,21 @@ tests:
             exp_annotations:
               summary: Since a recovery or a restore, deletions wait for an operator.
               runbook: docs/runbooks.md#meridiandeletionsheld
+  - name: gateways wait, though no frontend holds their requests
+    interval: 1m
+    input_series:
+      - {series: 'meridian_gateway_p99_wait_seconds_bucket{instance="a",le="0.256"}', values: 0+300x10}
+      - {series: 'meridian_gateway_p99_wait_seconds_count{instance="a"}', values: 0+600x10}
+      - {series: 'meridian_gateway_p99_wait_seconds_bucket{instance="b",le="0.256"}', values: 0+600x10}
+      - {series: 'meridian_gateway_p99_wait_seconds_count{instance="b"}', values: 0+600x10}
+    alert_rule_test:
+      - alertname: MeridianGatewaysWait
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: 25% of gateways measure a p99 wait of over 256 ms.
+              runbook: docs/runbooks.md#meridiangatewayswait
   - name: a frontend is slow only beyond what its distance explains
     interval: 1m
     input_series:

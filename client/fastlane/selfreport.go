@@ -15,8 +15,13 @@ const (
 	MaxSelfReport     = 512
 	MaxGatewayName    = 128
 	MaxGatewayVersion = 32
-	MaxFailingNodes   = 12
+	MaxFailingNodes   = 10
 )
+
+// MinFailingTime is how long a node must fail a gateway before that is worth an operator's notice.
+// It is above the time that a gateway may need to connect again to a node that has returned, which
+// is a dial of 5 s that was under way, and a pause of 1 s.
+const MinFailingTime = 8 * time.Second
 
 // SelfReport is what a gateway says of itself in a CheckIn. It is advice for operators: any of it
 // may be a lie, so nothing may be decided by it.
@@ -38,9 +43,17 @@ type SelfReport struct {
 // FailingNode is a storage node at which a gateway has lost several calls in a row.
 type FailingNode struct {
 	Node uint64
-	// For is the time from the first of those calls to the last.
-	For   time.Duration
-	Calls uint32
+	// For is from the first of those calls to the last, and Ago from the last to the report.
+	For, Ago time.Duration
+	Calls    uint32
+}
+
+// SlowWait is the p99 wait, or the wait so far if no request was answered.
+func (r *SelfReport) SlowWait() time.Duration {
+	if r.Requests == 0 {
+		return r.LongestWait
+	}
+	return r.P99Wait
 }
 
 // These are the tags of a self-report's fields. docs/fast-lane.md has their values.
@@ -56,7 +69,7 @@ const (
 
 // leastSizes has the size in bytes of each value that is made of numbers. A later release may add
 // to a value's end.
-var leastSizes = [256]uint8{tagID: 8, tagRate: 8, tagWaits: 12, tagFailingNode: 16}
+var leastSizes = [256]uint8{tagID: 8, tagRate: 8, tagWaits: 12, tagFailingNode: 20}
 
 // IsPrintable says whether text may stand in a self-report: it can neither begin a new line of an
 // operator's screen, nor hold commands for the terminal.
@@ -79,6 +92,7 @@ func (r *SelfReport) Append(b []byte) []byte {
 	for _, failing := range r.Failing {
 		b = le.AppendUint64(beginField(b, tagFailingNode), failing.Node)
 		b = appendDuration(b, failing.For, time.Millisecond)
+		b = appendDuration(b, failing.Ago, time.Millisecond)
 		b = le.AppendUint32(b, failing.Calls)
 	}
 	return b
@@ -144,7 +158,8 @@ func (r *SelfReport) takeField(tag byte, value []byte, last *SelfReport) (ok boo
 		r.Failing = append(r.Failing, FailingNode{
 			Node:  le.Uint64(value),
 			For:   readDuration(value[8:], time.Millisecond),
-			Calls: le.Uint32(value[12:]),
+			Ago:   readDuration(value[12:], time.Millisecond),
+			Calls: le.Uint32(value[16:]),
 		})
 		ok = len(r.Failing) <= MaxFailingNodes
 	}

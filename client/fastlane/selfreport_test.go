@@ -15,7 +15,7 @@ var exampleReport = SelfReport{
 	ID: 0xB1B2B3B4B5B6B7B8, Name: "payments-7", Zone: "east", Version: "0.3.0",
 	Period: 2 * time.Second, Requests: 400,
 	MedianWait: 900 * time.Microsecond, P99Wait: 4 * time.Millisecond, LongestWait: time.Second,
-	Failing: []FailingNode{{Node: 4, For: 12 * time.Second, Calls: 31}},
+	Failing: []FailingNode{{Node: 4, For: 12 * time.Second, Ago: time.Second, Calls: 31}},
 }
 
 func TestTheLargestSelfReportFitsAndIsReadWithoutAllocating(t *testing.T) {

@@ -119,6 +119,7 @@ type reportFields struct {
 type failingFields struct {
 	Node      uint64 `json:"node,string"`
 	ForMillis int64  `json:"for_ms"`
+	AgoMillis int64  `json:"ago_ms"`
 	Calls     uint32 `json:"calls"`
 }
 
@@ -128,8 +129,9 @@ func fieldsOfReport(r SelfReport) *reportFields {
 		r.MedianWait.Microseconds(), r.P99Wait.Microseconds(), r.LongestWait.Microseconds(), nil,
 	}
 	for _, failing := range r.Failing {
-		fields.Failing = append(fields.Failing,
-			failingFields{failing.Node, failing.For.Milliseconds(), failing.Calls})
+		fields.Failing = append(fields.Failing, failingFields{
+			failing.Node, failing.For.Milliseconds(), failing.Ago.Milliseconds(), failing.Calls,
+		})
 	}
 	return fields
 }

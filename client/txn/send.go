@@ -102,10 +102,15 @@ func call[Request interface{ Size() int }, Reply interface{ GetRegionError() *er
 	defer to.watchForSuccessor(ctx, cancel)()
 	option, finishRouteCheck := to.beginRouteCheck()
 	var reply Reply
+	began := time.Now()
 	err := to.conn.lanes.carry(ctx, request.Size(), func(ctx context.Context) (err error) {
 		reply, err = method(to.node, ctx, request, option)
 		return err
 	})
+	// A call that was given up before it was late says nothing about its node.
+	if err == nil || ctx.Err() == nil || time.Since(began) >= lateCall {
+		to.db.oracle.NoteCall(to.replica.Node, err == nil)
+	}
 	if err == nil {
 		to.conn.isSuperseded.Store(false)
 	}

@@ -19,6 +19,7 @@ func TestALostPrewriteStallsEveryRangeThatItsNodeLeads(t *testing.T) {
 	) error {
 		return outcome
 	})})}
+	db.oracle = new(client.Client)
 	defer db.nodes.close()
 	ledBy := func(id, node uint64) *client.Route {
 		return &client.Route{Range: id, Replicas: []client.Replica{{Node: node, Addr: "unused"}}}

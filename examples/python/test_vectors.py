@@ -42,8 +42,8 @@ def decode_report(body):
         elif tag in numbers:
             report.update(zip(numbers[tag], struct.unpack_from(f"<{len(numbers[tag])}I", value)))
         elif tag == 7:
-            node, for_ms, calls = struct.unpack_from("<QII", value)
-            failing = {"node": str(node), "for_ms": for_ms, "calls": calls}
+            node, for_ms, ago_ms, calls = struct.unpack_from("<QIII", value)
+            failing = {"node": str(node), "for_ms": for_ms, "ago_ms": ago_ms, "calls": calls}
             report.setdefault("failing", []).append(failing)
     return report
 

@@ -21,6 +21,7 @@ type Commands struct {
 	Status      statusCmd      `cmd:"" group:"Look" help:"Say whether the data is safe, what more could fail, and what to do."`
 	Explain     explainCmd     `cmd:"" group:"Look" help:"Say why a range is where it is, or why nothing moves."`
 	Moves       movesCmd       `cmd:"" group:"Look" help:"List the moves in flight, and recent decisions."`
+	Gateway     gatewayCmd     `cmd:"" group:"Look" help:"List the gateways, and find the slowest."`
 	Ready       readyCmd       `cmd:"" group:"Look" help:"Say whether one process has caught up, for probes and scripts."`
 	Member      memberCmd      `cmd:"" group:"Operate" help:"List, add, remove and replace members, and hand leadership over."`
 	Node        nodeCmd        `cmd:"" group:"Operate" help:"List, inspect and remove storage nodes."`

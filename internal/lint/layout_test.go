@@ -49,7 +49,7 @@ var (
 			"internal/api/availability", "internal/api/dashboard", "internal/api/health",
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",
 			"internal/api/pdhttp", "internal/api/query", "internal/api/router",
-			"internal/api/words"},
+			"internal/api/words", "internal/api/gateways"},
 		{"internal/rawkeys", "internal/cmdline"},
 		{"internal/cli"},
 		{"internal/program"},

@@ -574,6 +574,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## What operators are told
 
 - [handover-called-lost-majority](handover-called-lost-majority.md): a command that met a planned handover said that the majority was lost.
+- [healthy-beside-cut-gateway](healthy-beside-cut-gateway.md): `status` said HEALTHY while a gateway's calls to one node kept failing.
 - [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.
 - [busy-leader-makes-drain-exit-2](busy-leader-makes-drain-exit-2.md): a busy leader made `drain` exit 2 while the drain went on.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
@@ -13,6 +14,16 @@ import (
 
 // links answers with this member's measurements of every frontend's links.
 func (s *Server) links(*http.Request) (any, error) { return s.member.Survey(), nil }
+
+// gateways answers with the reports of all frontends' gateways.
+func (s *Server) gateways(r *http.Request) (any, error) {
+	return s.health.Gateways(r.Context()), nil
+}
+
+// localGateways answers with those of this member's own frontend.
+func (s *Server) localGateways(w http.ResponseWriter, r *http.Request) {
+	gateways.Local(s.member.Frontend()).ServeHTTP(w, r)
+}
 
 // prefer records in the log where the leader should be, in place of any earlier preference.
 func (s *Server) prefer(r *http.Request) (any, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/dashboard"
+	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/api/pdhttp"
 	"github.com/ledgerline/meridian/internal/api/query"
@@ -43,6 +44,8 @@ func (s *Server) routes() []router.Route {
 		route("GET /api/status", everyone, here(s.status)),
 		route("GET /api/overview", readers, here(s.overview)),
 		route("GET /api/links", readers, here(s.links)),
+		route("GET "+gateways.Path, admins, here(s.gateways)),
+		route("GET "+gateways.LocalPath, adminsAndMembers, http.HandlerFunc(s.localGateways)),
 		route("GET /api/census", readers, withPlacement(s.serveCensus)),
 		route("GET /api/takeover", readers, withPlacement(describeTakeover)),
 

@@ -40,6 +40,8 @@ type advertisement struct {
 type probeHistory struct {
 	failures int
 	dueAt    time.Duration
+	// heardSince is the first of the rounds in a row that have found the node heard.
+	heardSince time.Duration
 }
 
 // addressBook has what the probes have found of each node that is heard.
@@ -58,8 +60,12 @@ func (b *addressBook) due(now time.Duration, nodes []placement.Node) (due []adve
 		if ad.run == 0 || n.Silence > heardWithin {
 			continue // TiKV has no incarnations, and answers no probe.
 		}
-		found[ad] = b.found[ad]
-		if now >= found[ad].dueAt {
+		history, wasHeard := b.found[ad]
+		if !wasHeard {
+			history.heardSince = now
+		}
+		found[ad] = history
+		if now >= history.dueAt {
 			due = append(due, ad)
 		}
 	}
@@ -73,11 +79,15 @@ func (b *addressBook) due(now time.Duration, nodes []placement.Node) (due []adve
 func (b *addressBook) note(now time.Duration, ad advertisement, answered bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	history := b.found[ad]
 	if answered {
-		b.found[ad] = probeHistory{dueAt: now + reprobeAfter}
+		history.failures = 0
+		history.dueAt = now + reprobeAfter
 	} else {
-		b.found[ad] = probeHistory{failures: b.found[ad].failures + 1, dueAt: now}
+		history.failures++
+		history.dueAt = now
 	}
+	b.found[ad] = history
 }
 
 func (b *addressBook) unreachable() map[rangemap.NodeID]string {

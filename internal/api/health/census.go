@@ -67,6 +67,8 @@ type Census struct {
 	Apart []rangemap.NodeID `json:"apart,omitempty"`
 	// Unreachable has the address of each node that is heard, but does not answer there.
 	Unreachable map[rangemap.NodeID]string `json:"unreachable,omitempty"`
+	// HeardMillis is how long the leader has heard each running node, without a break or a restart.
+	HeardMillis map[rangemap.NodeID]int64 `json:"heard_ms,omitempty"`
 	// Refused says, for each node, why another process was recently denied its ID or address.
 	Refused map[rangemap.NodeID]string `json:"refused,omitempty"`
 	// Banned has the nodes that some other says a rebuild gave up, though the log does not.
@@ -181,6 +183,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	c.Unreachable = ch.addresses.unreachable()
+	c.HeardMillis = ch.addresses.heardMillis(s.at, records, nodes)
 	counted, err := ch.countRanges(ctx, leader, s)
 	ch.findExpiring(&c, records, nodes)
 	c.Safety = counted.Safety

@@ -28,10 +28,9 @@ const (
 	// expiring, since an operator is then waiting to see that the renewal has worked.
 	recheckCertificate = 10 * time.Minute
 	recheckExpiring    = 5 * time.Second
-	// certificateDials bounds the handshakes at once, and certificateWait how long a census waits
-	// for them. Those that end later are seen by the next census.
+	// certificateDials bounds the handshakes at once. Those that end after sideAskTimeout are seen
+	// by the next census.
 	certificateDials = 2
-	certificateWait  = 500 * time.Millisecond
 )
 
 func isExpiring(expiry trust.Expiry, now time.Time) bool {
@@ -123,7 +122,7 @@ func (ch *Checker) findExpiring(c *Census, records []placement.Node, nodes avail
 	})
 	select {
 	case <-refreshed:
-	case <-time.After(certificateWait):
+	case <-time.After(sideAskTimeout):
 	}
 
 	c.ExpiringNodes = map[rangemap.NodeID]trust.Expiry{}

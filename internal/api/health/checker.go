@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -29,6 +30,7 @@ type Checker struct {
 	counter        rangeCounter
 	certificates   certificateCache
 	addresses      addressBook
+	gateways       *gateways.Gatherer
 }
 
 // NewChecker returns a member's Checker. keptFromRelays supplies Status.KeptFromRelays.
@@ -36,7 +38,10 @@ func NewChecker(
 	member *member.Member, dialer port.Dialer, peers *http.Transport,
 	keptFromRelays func() int,
 ) *Checker {
-	return &Checker{member: member, dialer: dialer, peers: peers, keptFromRelays: keptFromRelays}
+	return &Checker{
+		member: member, dialer: dialer, peers: peers, keptFromRelays: keptFromRelays,
+		gateways: gateways.NewGatherer(member.Frontend(), dialer),
+	}
 }
 
 // askSurvey returns the measurements of the frontends' links. Every member has them, but we prefer
@@ -107,7 +112,9 @@ const (
 	// askSilentTimeout is the wait for a member that this one does not hear. We still ask it, since
 	// only one link may be at fault, but it must not hold up the answer.
 	askSilentTimeout = 300 * time.Millisecond
-	censusTimeout    = 10 * time.Second
+	// sideAskTimeout is the wait for relays and storage nodes, which an overview can do without.
+	sideAskTimeout = 500 * time.Millisecond
+	censusTimeout  = 10 * time.Second
 	// An election ends sooner than a person can read about it. So if a sample may have fallen into
 	// one, we take another, up to maxSamples in all.
 	maxSamples  = 4
@@ -132,6 +139,9 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	var probing sync.WaitGroup
 	isExpected := o.expectsTimestamps()
 	probing.Go(func() { o.gotTimestamp = ch.getsTimestamp(ctx, isExpected) })
+	if leader != nil {
+		probing.Go(func() { o.failingGateways = ch.askFailingGateways(ctx) })
+	}
 	o.Network = ch.askSurvey(ctx, leader)
 	if leader != nil {
 		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
@@ -146,6 +156,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	probing.Wait()
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
+	o.noteUnknownGateways()
 	o.noteUnlabelled()
 	o.noteSharedMachines()
 	o.noteRangeWaits()

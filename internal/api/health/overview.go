@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/outage"
@@ -61,6 +62,8 @@ type Overview struct {
 	censusErr error
 	// gotTimestamp says that the member that was asked could get one.
 	gotTimestamp bool
+	// failingGateways has examples of the gateways that say that a storage node fails them.
+	failingGateways gateways.Fleet
 }
 
 // Survives is how many further failures the cluster is known to survive with everything still

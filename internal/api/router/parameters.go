@@ -17,6 +17,8 @@ var parameters = map[string][]string{
 	"GET /api/drain":   {"node"},
 	"GET /api/history": {"after"},
 
+	"GET /api/gateways/local": {"failing"},
+
 	"GET /pd/api/v1/stores":                  {"state"},
 	"GET /pd/api/v1/region/key/{key...}":     {"format"},
 	"GET /pd/api/v1/regions/key":             {"key", "end_key", "limit", "format"},

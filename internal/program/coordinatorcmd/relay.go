@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/api/metrics/coordmetrics"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
@@ -108,6 +109,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	})
 	mux := metrics.NewMux(id, coordmetrics.Frontend(d), coordmetrics.Gate(gate))
 	revoked.HandleCount(mux)
+	mux.Handle("GET "+gateways.LocalPath, gateways.Local(d))
 	mux.Handle(pdapi.ConditionPattern, relay.Condition())
 	mux.Handle(pdapi.DistancePattern, relay.Distances())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)

@@ -15,5 +15,6 @@ func (fe *Frontend) takeCheckIn(s *session, now time.Duration, f fastlane.Frame)
 		return fmt.Errorf("a CheckIn cannot have %d bytes", len(f.Body))
 	}
 	fe.holds.note(s, false, uint64(checkIn.Hold))
+	fe.fleetReports.take(s, now, checkIn.Report)
 	return nil
 }

@@ -185,6 +185,9 @@ func (r *roster) compile(self fastlane.Frontend, members []string, now time.Dura
 	r.publish(fastlane.AppendFrontends(nil, frontends...))
 }
 
+// Addr is this frontend's own address in the roster.
+func (fe *Frontend) Addr() string { return fe.config.Addr }
+
 // Frontends lists every frontend that is known here, with its load. The caller may change the list.
 func (fe *Frontend) Frontends() []fastlane.Frontend {
 	return slices.Clone(fe.roster.listed())

@@ -72,6 +72,8 @@ type session struct {
 	// source is the caller's certificate and host, and checkDueAt is when it should next check in.
 	source     string
 	checkDueAt atomic.Int64
+	// selfReport is nil until a gateway has sent one.
+	selfReport atomic.Pointer[keptReport]
 
 	mu      sync.Mutex
 	replays fastlane.ReplayWindow

@@ -29,5 +29,6 @@ func Frontend(d *frontend.Frontend) metrics.Source {
 			"The least round trip of the last 30 to 60 minutes to a majority of the members.",
 			d.UsualRoundTrip().Seconds())
 		s <- d.Waits()
+		s <- d.GatewayWaits()
 	}
 }

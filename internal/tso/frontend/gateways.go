@@ -1,0 +1,114 @@
+package frontend
+
+// Each session keeps its gateway's latest self-report, and nothing is sent on. A member asks every
+// frontend for them when an operator wants to know. See journal/gateway-reports.md.
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// GatewayReport is a gateway's latest self-report.
+type GatewayReport struct {
+	fastlane.SelfReport
+	// Source is what the gateway cannot choose: its certificate, and the host that it calls from.
+	Source string
+	Age    time.Duration
+}
+
+// keptReport is a session's latest self-report. It is parsed in place, so it leaves no garbage.
+type keptReport struct {
+	mu      sync.Mutex
+	report  fastlane.SelfReport
+	isValid bool
+	heardAt time.Duration
+	// countedAt is when a report of this session was last counted in the fleet's waits.
+	countedAt time.Duration
+}
+
+// fleetReports has what a frontend keeps of all its gateways' reports together.
+type fleetReports struct {
+	// failingUntil is when the latest report of a failing node will be too old to matter.
+	failingUntil atomic.Int64
+	waits        prometheus.Histogram
+}
+
+func newFleetWaits() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "meridian_gateway_p99_wait_seconds",
+		Help: "The p99 wait for a timestamp that each gateway has measured since its last " +
+			"report, or its wait so far if it got none. A gateway reports every few seconds.",
+		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 18),
+	})
+}
+
+// take replaces a session's report. A CheckIn without one says that the gateway has moved to
+// another frontend.
+func (f *fleetReports) take(s *session, now time.Duration, encoded []byte) {
+	kept := s.selfReport.Load()
+	if !s.mayBeGateway || (kept == nil && len(encoded) == 0) {
+		return
+	}
+	if kept == nil {
+		kept = new(keptReport)
+		s.selfReport.Store(kept)
+	}
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	kept.isValid = len(encoded) > 0 && kept.report.Parse(encoded)
+	kept.heardAt = now
+	if !kept.isValid {
+		return
+	}
+	if len(kept.report.Failing) > 0 {
+		f.failingUntil.Store(int64(now + idleTime))
+	}
+	// A report counts once, however many requests it claims, and a session once a second. So a liar
+	// weighs hardly more than an honest gateway.
+	if wait := kept.report.SlowWait(); wait > 0 && now-kept.countedAt >= time.Second {
+		kept.countedAt = now
+		f.waits.Observe(wait.Seconds())
+	}
+}
+
+// GatewayWaits is the histogram of the waits that this frontend's gateways have reported.
+func (fe *Frontend) GatewayWaits() prometheus.Histogram { return fe.fleetReports.waits }
+
+// GatewayReports returns the reports of the gateways that use this frontend, or only those that
+// name a failing node.
+func (fe *Frontend) GatewayReports(onlyFailing bool) []GatewayReport {
+	return fe.fleetReports.list(&fe.sessions, fe.config.Machine.Now(), onlyFailing)
+}
+
+func (f *fleetReports) list(of *sessions, now time.Duration, onlyFailing bool) []GatewayReport {
+	if onlyFailing && now >= time.Duration(f.failingUntil.Load()) {
+		return nil // This spares the usual `meridian status` a walk over all sessions.
+	}
+	var reports []GatewayReport
+	for i := range of.slots {
+		s := of.slots[i].Load()
+		if s == nil || s.selfReport.Load() == nil {
+			continue
+		}
+		report, ok := s.selfReport.Load().read(now)
+		if ok && (!onlyFailing || len(report.Failing) > 0) {
+			report.Source = s.source
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func (k *keptReport) read(now time.Duration) (_ GatewayReport, ok bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	report := GatewayReport{SelfReport: k.report, Age: max(now-k.heardAt, 0)}
+	report.Failing = slices.Clone(report.Failing)
+	return report, k.isValid && report.Age < idleTime
+}
