@@ -55,13 +55,10 @@ func (l *Link) checkFrame(s *CallerSession, announcement []byte) Frame {
 	if l.caller.Oldest != nil {
 		hold = l.caller.Oldest(l.Addr)
 	}
-	if s.Features&FeatureCheckIns == 0 {
+	if s.Features&FeatureCheckIns == 0 || l.caller.AppendReport == nil {
 		return Frame{Kind: Check, Serial: uint64(hold), Body: announcement}
 	}
-	s.checkIn = CheckInBody{Hold: hold}.Append(s.checkIn[:0])
-	if l.caller.AppendReport != nil {
-		s.checkIn = l.caller.AppendReport(s.checkIn, l)
-	}
+	s.checkIn = l.caller.AppendReport(CheckInBody{Hold: hold}.Append(s.checkIn[:0]), l)
 	s.checkIns++
 	return Frame{Kind: CheckIn, Serial: s.checkIns, Body: s.checkIn}
 }
