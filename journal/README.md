@@ -29,6 +29,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [fast-lane](fast-lane.md) | Why our client uses datagrams and one batch in flight, and how retries fed an overload. |
 | [new-frames](new-frames.md) | The frames for lingering, errands as datagrams and tickets, and why not QUIC. |
 | [gateway-reports](gateway-reports.md) | What gateways say of themselves, and how it reaches an operator. |
+| [lookups-in-ticks](lookups-in-ticks.md) | What a lookup costs the members, and what ticks and datagrams each save. |
 | [af-xdp](af-xdp.md) | Serving gateways through AF_XDP, with no table of routes. |
 | [every-core](every-core.md) | Pacing polls, using the leader, and what sharing a core costs a loop. |
 | [target-load](target-load.md) | What limits 10,000 uneven gateways: a quicker pacer, prefetching, and a polled client. |

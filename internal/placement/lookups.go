@@ -1,15 +1,18 @@
 package placement
 
 // This file answers the fast lane's Lookup frames. A few workers each take all that are waiting,
-// read their routes under one hold of the lock, and make one quorum check for them all.
+// read their routes under one hold of the lock, and make one quorum check for them all. While
+// lookups are many, a batch is taken only once in a tick (workgate.GatherTime).
 
 import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const (
@@ -31,25 +34,26 @@ type Lookup interface {
 
 // lookupQueue is bounded by the number of sessions, each of which has only a few lookups open.
 type lookupQueue struct {
-	// wake holds one signal at most.
+	// wake is signalled once each time that lookups begin to wait, so only one worker gathers them.
+	// It has room for that signal.
 	wake chan struct{}
 
 	mu      sync.Mutex
 	waiting []Lookup
+	// underWay counts the lookups that the workers have. The next batch is not taken before tickAt.
+	underWay int
+	tickAt   time.Time
 }
 
 // LookUp has a lookup answered or declined soon.
-func (s *Service) LookUp(lookup Lookup) {
-	s.lookups.mu.Lock()
-	defer s.lookups.mu.Unlock()
-	s.lookups.waiting = append(s.lookups.waiting, lookup)
-	s.lookups.wakeWorker()
-}
+func (s *Service) LookUp(lookup Lookup) { s.lookups.add(lookup) }
 
-func (q *lookupQueue) wakeWorker() {
-	select {
-	case q.wake <- struct{}{}:
-	default: // A signal is pending already.
+func (q *lookupQueue) add(lookup Lookup) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, lookup)
+	if len(q.waiting) == 1 {
+		q.wake <- struct{}{}
 	}
 }
 
@@ -61,19 +65,36 @@ type draft struct {
 	newest rangemap.Stamp
 }
 
+// takeBatch is for the worker that has taken the signal. It waits for the tick. The batch's quorum
+// check begins after that, and so after each of its lookups has arrived. Call finish afterwards.
 func (q *lookupQueue) takeBatch(batch []draft) []draft {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if pause := time.Until(q.tickAt); pause > 0 {
+		q.mu.Unlock()
+		time.Sleep(pause)
+		q.mu.Lock()
+	}
 	for keyBytes := 0; len(batch) < len(q.waiting) && keyBytes < maxBatchKeyBytes; {
 		next := q.waiting[len(batch)]
 		keyBytes += len(next.Keys())
 		batch = append(batch, draft{Lookup: next})
 	}
 	q.waiting = slices.Delete(q.waiting, 0, len(batch))
+	q.underWay += len(batch)
 	if len(q.waiting) > 0 {
-		q.wakeWorker()
+		q.wake <- struct{}{} // After a full batch, waiting would gather no more.
+	} else {
+		q.tickAt = time.Now().Add(workgate.GatherTime(q.underWay))
 	}
 	return batch
+}
+
+func (q *lookupQueue) finish(batch []draft) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.underWay -= len(batch)
+	clear(batch)
 }
 
 // serveLookups is one worker. It reuses its buffers, since garbage collections delay timestamps.
@@ -87,9 +108,6 @@ func (s *Service) serveLookups(ctx context.Context) {
 			return
 		}
 		batch = s.lookups.takeBatch(batch[:0])
-		if len(batch) == 0 {
-			continue
-		}
 		l, err := s.Leader(ctx)
 		if err == nil {
 			answers, err = l.draftAnswers(batch, answers[:0])
@@ -99,7 +117,7 @@ func (s *Service) serveLookups(ctx context.Context) {
 		} else {
 			declineLookups(batch)
 		}
-		clear(batch)
+		s.lookups.finish(batch)
 	}
 }
 

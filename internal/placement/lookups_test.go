@@ -125,6 +125,21 @@ func TestLookupsDoNotWaitForTheDashboard(t *testing.T) {
 	labtest.Must(t, a.leader().Inspect(a.ctx, look))
 }
 
+func TestMutantsOfTheTicksAreCaught(t *testing.T) {
+	const queue = "internal/placement/lookups.go"
+	const rule = "internal/workgate/tick.go"
+	for _, m := range []struct{ file, old, new, says string }{
+		{rule, "underWay < crowd", "underWay < 0", "a few callers waited"},
+		{queue, "time.Sleep(pause)", "time.Sleep(0)", "a crowd took"},
+		{queue, "q.underWay -= len(batch)", "", "after the crowd"},
+	} {
+		t.Run(m.says, func(t *testing.T) {
+			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/placement", "TestOnlyACrowdOfLookups", m.says, edit)
+		})
+	}
+}
+
 func TestMutantsOfTheFramesLookupsAreCaught(t *testing.T) {
 	for _, m := range []struct{ old, new, says string }{
 		{"max(d.newest, r.Stamp)", "0", "that only the leader has"},
