@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 const (
@@ -46,10 +48,29 @@ type hedges struct {
 // begin counts a new lookup.
 func (b *hedgeBudget) begin() *hedges {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	b.spent = max(b.spent-1, startTokens-maxTokens)
+	b.mu.Unlock()
+	return b.beginUncounted()
+}
+
+func (b *hedgeBudget) beginUncounted() *hedges {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	delay := min(max(3*b.lastWait, minUnpaidDelay), maxUnpaidDelay)
 	return &hedges{budget: b, sentAt: time.Now(), unpaidDelay: delay}
+}
+
+// forErrand charges the retry of a datagram as a hedge. It is due before the hedges of the keys
+// that the datagram carries, since it costs the members less than those.
+func (b *hedgeBudget) forErrand() fastlane.Retry {
+	hedges := b.beginUncounted()
+	return fastlane.Retry{After: framePatience / 2, IsAllowed: func() (isAllowed bool) {
+		hedges.try(func() bool {
+			isAllowed = true
+			return true
+		})
+		return isAllowed
+	}}
 }
 
 // learn takes the time that the winning copy of a lookup took.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -100,6 +101,26 @@ func TestALookupWithoutTokensStillHedges(t *testing.T) {
 		r.hedgeBudget.spent = startTokens
 		if took := timeLookup(t, r); took > 150*time.Millisecond {
 			t.Errorf("the lookup took %v", took)
+		}
+	})
+}
+
+func TestTheRetriesOfErrandsArePaidForAsHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget hedgeBudget
+		retried := 0
+		for range 10 {
+			if budget.forErrand().IsAllowed() {
+				retried++
+			}
+		}
+		if retried != startTokens/hedgeCost {
+			t.Errorf("%d errands were retried at once", retried)
+		}
+		unpaid := budget.forErrand()
+		time.Sleep(minUnpaidDelay)
+		if !unpaid.IsAllowed() {
+			t.Error("without tokens, an errand is never retried")
 		}
 	})
 }

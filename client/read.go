@@ -32,7 +32,14 @@ func (c *Client) takeDatagram(packet *fastlane.Packet, n int) (more bool) {
 		return true
 	}
 	c.mu.Lock()
-	return c.answerAndUnlock(c.links.open(c.gateway.Current(), packet, &f), f)
+	from := c.links.open(c.gateway.Current(), packet, &f)
+	if from != nil && f.Kind == fastlane.Routes {
+		if session := sessionOf(from); session != nil && session.Calls != nil {
+			session.Calls.TakeRoutes(f)
+		}
+	}
+	// The reader is woken once for all that has arrived, and Routes may lie behind an Answer.
+	return c.answerAndUnlock(from, f) || c.openLookups.Load() > 0
 }
 
 // readOne takes a datagram from a socket, and reports whether there was one.

@@ -38,6 +38,7 @@ func (c *Client) NewRouter() *Router {
 	}
 	sessions := &overSessions{client: c, guard: r.guard, own: r.http.Transport}
 	sessions.shielded.sessions = sessions
+	sessions.hedgeBudget = &r.hedgeBudget
 	r.http.Transport = sessions
 	r.batches.sessionWith = sessions.forLookups
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
@@ -193,6 +194,8 @@ type overSessions struct {
 	own      http.RoundTripper
 	relayUse relayUse
 	shielded shieldedLookups
+	// hedgeBudget is the Router's.
+	hedgeBudget *hedgeBudget
 }
 
 func (o *overSessions) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -266,7 +269,10 @@ type guardedLookups struct {
 }
 
 func (g guardedLookups) LookUp(ctx context.Context, keys []byte) ([]byte, error) {
-	routes, err := g.Calls.LookUp(ctx, keys)
+	open := &g.sessions.client.openLookups
+	open.Add(1)
+	defer open.Add(-1)
+	routes, err := g.LookUpByErrand(ctx, keys, g.sessions.hedgeBudget.forErrand())
 	return routes, cmp.Or(g.sessions.checkBelieved(g.Calls), err)
 }
 

@@ -67,7 +67,7 @@ func TestNoRouteComesOverTheSessionOfARevokedMember(t *testing.T) {
 		home := revoked.Home{Cluster: func() uint64 { return 1 }}
 		g := sharedGuard(t.Context(), tally, revoked.Watch(t.Context(), tally, home, nil, true))
 		synctest.Wait()
-		lookups := &overSessions{client: c, guard: g}
+		lookups := &overSessions{client: c, guard: g, hedgeBudget: new(hedgeBudget)}
 		request, _ := http.NewRequest(http.MethodGet, "https://member:1/route/v1", nil)
 		if _, err := lookups.RoundTrip(request); err != nil {
 			t.Fatal(err)

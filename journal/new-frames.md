@@ -30,14 +30,15 @@ callers did not use 0-RTT, which saves a round trip and no work.
 ## Bits and kinds
 
 The header, the sealing and every frame of version 2 stay. A caller asks for a feature in its Hello,
-and has it if the Welcome has the bit too. A session that a ticket opened has all four.
+and has it if the Welcome has the bit too. A session that a ticket opened has them all.
 
 | bit | feature | kinds |
 |---|---|---|
 | 16 | Lingering | None. It changes one field of the Answer. |
 | 17 | Check-ins | 32 CheckIn |
-| 18 | Errands as datagrams. It needs bit 17. | 32 and 24 as datagrams, 33 RosterPage, 34 Routes |
+| 18 | Errands: Lookups as datagrams | 24 as a datagram, 34 Routes |
 | 19 | Tickets | 35 Open, 36 Opened, 37 Gone, 38 Notice |
+| 20 | Errands: CheckIns as datagrams. It needs bit 17. | 32 as a datagram, 33 RosterPage |
 
 Sizes in brackets are in bytes.
 
@@ -86,7 +87,7 @@ version changes.
 
 **Routes** answers a Lookup. It has how long lookups are queued, in ms (2), and then what the Result
 has today. A loop only hands a Lookup over. They are served together in ticks, with one quorum check
-for each tick.
+for each tick. [Lookups in ticks](lookups-in-ticks.md) says what was built.
 
 ### Tickets
 

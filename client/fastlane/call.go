@@ -61,10 +61,13 @@ type Calls struct {
 	// backlog is from the last notice, which came at backlogAt.
 	backlog   time.Duration
 	backlogAt time.Time
+	// errands is nil unless the frontend takes them.
+	errands *errands
 }
 
 type openCall struct {
-	// Only the session's reader writes these, and only before it closes done.
+	serial uint64
+	// These are written under the lock of Calls, and only before done is closed.
 	result []byte
 	err    error
 	done   chan struct{}
@@ -111,24 +114,41 @@ func (c *Calls) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // exchange sends a Call or a Lookup, and returns its whole answer.
 func (c *Calls) exchange(ctx context.Context, kind Kind, body []byte) ([]byte, error) {
-	call := &openCall{done: make(chan struct{})}
-	c.mu.Lock()
-	if c.open == nil {
-		c.mu.Unlock()
-		return nil, errCallsEnded
+	call, err := c.begin()
+	if err != nil {
+		return nil, err
 	}
-	c.serial++
-	serial := c.serial
-	c.open[serial] = call
-	c.mu.Unlock()
-	c.session.Send(Frame{Kind: kind, Serial: serial, Body: body})
+	c.session.Send(Frame{Kind: kind, Serial: call.serial, Body: body})
 	select {
 	case <-call.done:
 		return call.result, call.err
 	case <-ctx.Done():
-		c.forget(serial)
-		c.session.Send(Frame{Kind: Cancel, Serial: serial})
+		c.abandon(call)
 		return nil, ctx.Err()
+	}
+}
+
+// begin opens a call with a new serial.
+func (c *Calls) begin() (*openCall, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open == nil {
+		return nil, errCallsEnded
+	}
+	c.serial++
+	call := &openCall{serial: c.serial, done: make(chan struct{})}
+	c.open[call.serial] = call
+	return call, nil
+}
+
+// abandon cancels a call, unless it has ended.
+func (c *Calls) abandon(call *openCall) {
+	c.mu.Lock()
+	_, isOpen := c.open[call.serial]
+	delete(c.open, call.serial)
+	c.mu.Unlock()
+	if isOpen {
+		c.session.Send(Frame{Kind: Cancel, Serial: call.serial})
 	}
 }
 
@@ -147,12 +167,6 @@ func (c *Calls) RoundTripInTurn(request *http.Request) (*http.Response, error) {
 // CloseIdleConnections ends the session, as that method of an http.Transport would end its
 // connection. The link then opens another.
 func (c *Calls) CloseIdleConnections() { c.session.End() }
-
-func (c *Calls) forget(serial uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.open, serial)
-}
 
 // receive takes a Result. Only the session's reader calls it.
 func (c *Calls) receive(f Frame) {

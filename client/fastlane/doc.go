@@ -15,10 +15,10 @@
 // The rest of this comment specifies what docs/fast-lane.md leaves out. Sizes in brackets are in
 // bytes. In the serial of a Welcome, bit 0 offers pacing, bit 1 Detour and Report, bit 2 proofs,
 // bit 3 calls, bit 4 the leader's clock, bits 7 and 9 lookups, bit 8 zones in the roster, bit 12
-// the route feed (package routefeed), and bit 17 check-ins. A caller asks for bits 3, 4, 8 and 17
-// in the serial of its Hello. The serial of a member's Roster is the most gateways that it has had
-// in the last minutes. From 500 on, a gateway should take turns at the members, as package gateway
-// does.
+// the route feed (package routefeed), bit 17 check-ins, and bit 18 lookups as datagrams. A caller
+// asks for bits 3, 4, 8, 17 and 18 in the serial of its Hello. The serial of a member's Roster is
+// the most gateways that it has had in the last minutes. From 500 on, a gateway should take turns
+// at the members, as package gateway does.
 //
 // # Calls
 //
@@ -62,6 +62,25 @@
 // byte and the routes. Its key is 32 bytes from the TLS exporter of the session with the leader,
 // with the label "EXPORTER-meridian-lookups-1", and is empty in plaintext. If the tag is wrong or
 // the answer is late, the caller asks the leader directly for a few seconds.
+//
+// # Lookups as datagrams
+//
+// A member that sets bit 18 also takes a Lookup of up to 256 bytes as a datagram, which is called
+// an errand. Its serial is that of a call, and a Cancel over the connection applies to it. A
+// session may have 4 errands open, beside its other Lookups. The answer is one datagram:
+//
+//   - Kind 34, Routes: for how many milliseconds the Lookup was queued (2), and then the answer
+//     from its first byte on, as above.
+//
+// Three rules apply:
+//
+//   - Routes ends before the first route that would not fit, and so may have none. The caller asks
+//     for the other keys over the connection.
+//   - A member takes each serial once, in a replay window apart from that of Asks, and may drop any
+//     errand. A retry is a new Lookup with a new serial. Package client sends one over the
+//     connection after 50 ms, and counts it as a hedge.
+//   - An errand is dropped unless it comes from the IP address of the session's connection. So a
+//     caller whose errands keep getting lost should keep to the connection.
 //
 // # Frames between servers
 //

@@ -110,7 +110,11 @@ func (r *RouteReader) Bytes() []byte {
 
 // LookUp sends a Lookup, and returns the routes in its answer.
 func (c *Calls) LookUp(ctx context.Context, keys []byte) ([]byte, error) {
-	result, err := c.exchange(ctx, Lookup, keys)
+	return routesIn(c.exchange(ctx, Lookup, keys))
+}
+
+// routesIn takes the answer to a Lookup, from its outcome on.
+func routesIn(result []byte, err error) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
@@ -131,6 +135,10 @@ func (c *Calls) TLS() *tls.ConnectionState { return c.tls }
 func (c *Calls) Backlog() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.recentBacklog()
+}
+
+func (c *Calls) recentBacklog() time.Duration {
 	if time.Since(c.backlogAt) > BacklogNoticeTime {
 		return 0
 	}

@@ -40,6 +40,8 @@ type Session struct {
 	Features Features
 	// WantsCalls tells a frontend that the caller would like to make calls.
 	WantsCalls bool
+	// WantsErrands tells a member that the caller would send Lookups as datagrams.
+	WantsErrands bool
 	// WantsLeaderClock tells a member that the caller reads the longer PollReply.
 	WantsLeaderClock bool
 	// WantsZones tells a frontend that the caller reads zones in a roster.
@@ -85,6 +87,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 		err = errors.New("a fast lane session starts with Hello")
 	}
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
+	s.WantsErrands = Features(hello.Serial)&FeatureLookupErrands != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
 	s.WantsCheckIns = Features(hello.Serial)&FeatureCheckIns != 0

@@ -50,9 +50,7 @@ type openCall struct {
 // take acts on a Call or a Cancel. An error ends the session.
 func (c *calls) take(f fastlane.Frame) error {
 	if f.Kind == fastlane.Cancel {
-		if lookups := c.session.lookups; lookups != nil {
-			lookups.cancel(func(serial uint64) bool { return serial == f.Serial })
-		}
+		c.session.cancelLookups(func(serial uint64) bool { return serial == f.Serial })
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if call, isOpen := c.open[f.Serial]; isOpen {

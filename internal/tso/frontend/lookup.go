@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/udp"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
@@ -62,12 +63,14 @@ type lookupService struct {
 	serve func(*Lookup)
 }
 
-// lookups are the open lookups of one session.
+// lookups are the open lookups of one session: those from its connection, or else its errands.
 type lookups struct {
 	*lookupService
 	session *fastlane.Session
 	owner   trust.Owner
-	// Only the session's reader uses these, which are from the last notice of a backlog.
+	// errands is nil for those from the connection.
+	errands *errands
+	// Only the caller of take uses these, which are from the last notice of a backlog.
 	toldWait time.Duration
 	toldAt   time.Time
 
@@ -81,11 +84,20 @@ type Lookup struct {
 	serial  uint64
 	keys    []byte
 	hasLeft atomic.Bool
+	// from is where an errand came from.
+	from udp.Addr
+	// queuedFor is set when the work gate starts the lookup.
+	takenAt   time.Time
+	queuedFor time.Duration
 }
 
-// take acts on a Lookup frame.
-func (s *lookups) take(f fastlane.Frame) {
-	l := &Lookup{of: s, serial: f.Serial, keys: slices.Clone(f.Body)}
+// take acts on a Lookup frame. One goroutine at a time may call it.
+func (s *lookups) take(f fastlane.Frame, from udp.Addr) {
+	l := &Lookup{of: s, serial: f.Serial, keys: slices.Clone(f.Body), from: from}
+	l.takenAt = time.Now()
+	if s.errands != nil {
+		s.errands.desk.underWay.Add(1)
+	}
 	if hasRoom := s.replace(nil, l); !hasRoom {
 		l.refuse(fastlane.LookupFailed, errTooManyLookups)
 		return
@@ -122,6 +134,16 @@ func (s *lookups) replace(old, next *Lookup) (hasFound bool) {
 	return i >= 0
 }
 
+// cancelLookups is cancel for all of a session's lookups.
+func (s *session) cancelLookups(matches func(serial uint64) bool) {
+	if s.lookups != nil {
+		s.lookups.cancel(matches)
+	}
+	if s.errands != nil {
+		s.errands.open.cancel(matches)
+	}
+}
+
 // cancel marks the lookups whose serials match as left by their caller.
 func (s *lookups) cancel(matches func(serial uint64) bool) {
 	s.mu.Lock()
@@ -141,8 +163,9 @@ func (l *Lookup) HasLeft() bool { return l.hasLeft.Load() }
 
 // Start implements workgate.Job.
 func (l *Lookup) Start() {
+	l.queuedFor = time.Since(l.takenAt)
 	if l.HasLeft() {
-		l.of.replace(l, nil)
+		l.Answer(nil)
 	} else {
 		l.of.serve(l)
 	}
@@ -151,7 +174,15 @@ func (l *Lookup) Start() {
 // Answer takes what began with fastlane.BeginLookupAnswer. It never blocks, and keeps none of it.
 func (l *Lookup) Answer(answer []byte) {
 	l.of.replace(l, nil)
-	if !l.HasLeft() {
+	errands := l.of.errands
+	if errands != nil {
+		errands.desk.underWay.Add(-1)
+	}
+	switch {
+	case l.HasLeft(): // Nobody would read the answer.
+	case errands != nil:
+		errands.answer(l, answer)
+	default:
 		l.of.session.Send(fastlane.Frame{Kind: fastlane.Result, Serial: l.serial, Body: answer})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/tso/udp"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
@@ -20,7 +21,7 @@ func TestASessionsLookupsAreBoundedAndDroppedWhenCancelled(t *testing.T) {
 		c.session.lookups = open
 		send := func(first uint64) {
 			for i := range uint64(20) {
-				open.take(fastlane.Frame{Kind: fastlane.Lookup, Serial: first + i})
+				open.take(fastlane.Frame{Kind: fastlane.Lookup, Serial: first + i}, udp.Addr{})
 			}
 		}
 		send(1)

@@ -271,6 +271,12 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 			l.frontend.config.Member.Deliver(f.Body)
 			continue
 		}
+		if f.Kind == fastlane.Lookup {
+			if !s.errands.post(l.now, f, from) {
+				l.counters.refused.Add(1)
+			}
+			continue
+		}
 		if f.Kind == fastlane.Report {
 			l.frontend.takeReport(s, l.now, f)
 			continue

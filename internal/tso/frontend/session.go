@@ -58,6 +58,8 @@ type session struct {
 	calls *calls
 	// lookups is nil unless the caller may send any.
 	lookups *lookups
+	// errands is nil unless the caller may send Lookups as datagrams.
+	errands *errands
 	// feed is nil unless the caller may use the route feed.
 	feed *feedRequests
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
@@ -272,7 +274,11 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.calls != nil && fe.lookups != nil {
 			s.Features |= fe.lookupFeature()
 			s.lookups = &lookups{lookupService: fe.lookups, session: lane, owner: owner}
-			defer s.lookups.cancel(func(uint64) bool { return true })
+			defer s.cancelLookups(func(uint64) bool { return true })
+		}
+		if s.lookups != nil && s.WantsErrands && fe.errands != nil {
+			s.Features |= fastlane.FeatureLookupErrands
+			s.errands = fe.errands.join(s, conn.RemoteAddr())
 		}
 		if s.calls != nil && fe.serveFeed != nil {
 			s.Features |= fastlane.FeatureFeed
@@ -331,7 +337,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		}
 		if f.Kind == fastlane.Lookup && s.lookups != nil {
 			paidUntil += lookupCost
-			s.lookups.take(f)
+			s.lookups.take(f, udp.Addr{})
 			continue
 		}
 		if f.Kind == fastlane.Feed && s.feed != nil {

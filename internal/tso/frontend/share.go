@@ -92,6 +92,8 @@ type tenant struct {
 	handedOff atomic.Int32
 	// extraCalls counts the open calls beyond those that each session may always have.
 	extraCalls atomic.Int32
+	// queuedErrands counts those in the queue of the errandDesk.
+	queuedErrands atomic.Int32
 	// pollsPaidUntil is like paidUntil, for a relay's polls.
 	pollsPaidUntil atomic.Int64
 

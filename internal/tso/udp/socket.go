@@ -30,9 +30,17 @@ type Addr struct {
 	path xdp.Path
 }
 
+// IP has no zone, and is never an IPv4 address that is mapped into IPv6.
+func (a *Addr) IP() netip.Addr {
+	if a.Family == unix.AF_INET {
+		return netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(a)).Addr)
+	}
+	return netip.AddrFrom16(a.Addr).Unmap()
+}
+
 // Socket is a non-blocking UDP socket that moves datagrams in bursts. It is not registered with
 // Go's network poller, which would cost a wake-up for each datagram. Only one loop may call its
-// methods, apart from SendOne.
+// methods, apart from SendOne and AnswerOne.
 type Socket struct {
 	fd      int
 	ipv6    bool
@@ -215,6 +223,18 @@ func (s *Socket) sendAll(out *datagrams) {
 		sent += int(n)
 	}
 	out.queued = 0
+}
+
+// AnswerOne is SendOne for a datagram that must leave from the address that was called.
+func (s *Socket) AnswerOne(datagram []byte, from Source, to *Addr) {
+	vector := unix.Iovec{Base: &datagram[0]}
+	vector.SetLen(len(datagram))
+	header := unix.Msghdr{
+		Name: (*byte)(unsafe.Pointer(to)), Namelen: unix.SizeofSockaddrInet6,
+		Iov: &vector, Iovlen: 1, Control: unsafe.SliceData(from),
+	}
+	header.SetControllen(len(from))
+	_, _, _ = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&header)), 0)
 }
 
 // SendOne sends one datagram at once. Any goroutine may call it.
