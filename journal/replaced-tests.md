@@ -17,7 +17,7 @@ recur:
 
 ## Scenes in simulated time
 
-Nobody else has reviewed this yet. About 410 tests of `checks/safety`, `checks/drill`, `checks/txntest`, `checks/clienttest`, `cli`,
+[A second reading](#a-second-reading-of-the-changes-since-34cd99f6) covers this. About 410 tests of `checks/safety`, `checks/drill`, `checks/txntest`, `checks/clienttest`, `cli`,
 `rawkeys` and `adminserver` now run [on simulated processes](simulated-scenes.md) in the suite, on three seeds each.
 `go run ./internal/lab/suite -list all` names them. `make real` and `make race` still run all of them on real processes.
 
@@ -1443,7 +1443,7 @@ It now demands that the first be dropped without blame, and that the limit be 1.
 
 ## Dropping release 0.1.1
 
-These went with [the code that they tested](dropping-0-1-1.md). No second reader has checked this section.
+These went with [the code that they tested](dropping-0-1-1.md).
 
 | tests | why, and what covers the rest |
 |---|---|
@@ -1471,16 +1471,16 @@ These tests were changed:
 
 `TestServingListsAreSentOnlyWhenTheyChange` and `TestASessionThatEndsReadsNothingOfItsLastEvent` moved with their code, from `internal/store` to `nodekit/uplink`. The first keeps its cases. The second now runs the last event on another goroutine.
 The three tests in `internal/store/newstream_test.go` reach the reporter through its methods, and move the node's tick where they used to move a deadline. Their two mutants moved there from `internal/placement`, and remove the same safeguards.
+
 ## Commands that need a second word
 
 Tests and `check` now give `--lone-member` to commands that call a group of one under TLS, as the manual tells its operator to. Their assertions are the same.
 `TestAnOperatorsCommandDoesNotGoToARevokedMember` is stricter: it excused a command that had heard no honest member for 2 s. Its mutant now drops the survey's verdict, where it skipped the survey.
 `TestEachRoleIsHeldToItsRights` leaves the new role `observer` out of its part on Meridian's own protocols, which `TestAnObserverOnlyObserves` covers.
 
-
 ## The one rule for recoveries
 
-[A recovery now asks](asking-the-operator.md) where it went on, so these tests changed. The model that wrote the rule made the changes, and nobody else has checked them yet.
+[A recovery now asks](asking-the-operator.md) where it went on, so these tests changed. The model that wrote the rule made the changes, and wrote the last column.
 
 | test | what changed | as strict? |
 |---|---|---|
@@ -1499,7 +1499,7 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 
 ## Changes that shortened CI
 
-[These](ci-in-twelve-minutes.md) changed how tests are built and started. No test was deleted or renamed. The model that made them wrote the last column, and nobody else has checked it yet.
+[These](ci-in-twelve-minutes.md) changed how tests are built and started. No test was deleted or renamed. The model that made them wrote the last column.
 
 | tests | what changed | as strict? |
 |---|---|---|
@@ -1517,3 +1517,33 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 
 [The two remainders](bugs/late-answer-hides-rollback.md) each made up for an older rule in its scene. `uncounted-leader-grants` now also lets a forgotten answer set `confirmed`, and its control run shows that its own rule suffices without that.
 `late-time-is-followed` also lets an answer from before a pause set the clock. Their tests and harms are the same.
+
+## A second reading of the changes since 34cd99f6
+
+A model that wrote none of them read "Scenes in simulated time", and every section from "One tolerance" to here, beside the diffs. It also [undid 20 fixes](simulated-scenes.md#fixes-that-were-undone).
+Every test that is gone is named above. It did not run `check`, and only skimmed the tests that follow moved or renamed code.
+
+| change | verdict |
+|---|---|
+| Scenes in simulated time | As strict, with the limits below. A skip fails the scene, a panic in any process ends it, and so does a call that is not simulated. Each of P1 to P9 keeps a real scene. |
+| `late-time-is-followed` | **It checked less, and is mended.** It had no control run. With `ageOfReading` returning 0, its scene passed. The new control run fails then. |
+| `uncounted-leader-grants`, and the limits of late proofs | As strict. The first has a control run. The limits only refuse more. |
+| Kept seeds and shared builds | As strict. A kept seed must fail with the expected words, or the search runs. A mutant that a shared build lacked would pass, and so fail its test. |
+| The three tests of witnesses at level 1 | **They check less.** No scene takes those steps at level 2 or 3, where the restore is refused. The two with a drained node were tried, and still catch their bugs. |
+| Scenes that pass `--ignore-store` | Their assertions are the same. Three of the four that were tried catch their bugs. The fourth missed its bug at 34cd99f6 too. |
+| The storm with copies | It reaches less, since a recovery at a minority is refused. No storm has both a copy and an operator who names members falsely. The promises exclude such names. |
+| The two mutants that went with `keptMillis` | That code is gone. One belonged to `TestBesideNamedKeepersOneLeapingClockMovesNoTime`, which stays and has no mutant now. |
+| Dropping 0.1.1 | Each test and mutant that went guarded code that went too. One loss: no test has a new storage node follow an old leader's raw writes. |
+| The library for storage nodes, second words, the upgrades and Spin's quick searches | As strict, or stricter. |
+
+The simulation has these limits:
+
+- **CI runs a moved scene's mutants on real processes, and the scene itself only in simulated time.** So it shows neither that the simulated scene would catch the mutant, nor that the real one passes without it. The mutant must still fail with its own words. `make real` shows the second.
+- A scene gets 600 processor seconds, and its files are real. Otherwise we found one way to the real clock: `isOlderThanBoot` compares a file's real date with simulated time. Only a marker of 0.1.0 gets there, and no scene has one.
+
+These changes were not named above:
+
+- "A copy ends the reserve" and "any verified disk ends the reserve" now make the same edit as "no majority is suspended". Their finer rules went with `endsReserve`, whose successor refuses more. Each keeps its own test.
+- `restoreUnderSlowClocks` demands a request for `--off-by`, where it demanded one for `--accept-slow-clocks`. `TestAnOldDiskAtItsNotarysAddressGivesNoOldValue` ignores the two nodes that it named.
+- Hand-made storage nodes in `safety` and `check` send a heartbeat first, or their false reports would go unread.
+- Five tests lost `knownbug.Expect` with their bugs. The two in `safety` also gained cases.

@@ -70,6 +70,39 @@ Callers that run flat out make the simulation slower than real time, since each 
 
 Pauses that come in spells, with calm between them, would have let those tests pass without a mark. I kept the harsher rule, since spells would leave most moments of a long scene without an election.
 
+## Fixes that were undone
+
+A model that wrote neither the simulation nor these tests undid the main check of each fix by hand, and ran the bug's scene through the suite. It undid several in each build,
+and read each failure. All 15 scenes failed on all three seeds, each for its own bug.
+
+| bug | what was undone | how its scene failed |
+|---|---|---|
+| [only-voter-copied](bugs/only-voter-copied.md) | An only voter waits for `recover`. | The copy gave an ID beside the original. |
+| [misdelivery](bugs/misdelivery.md) | Each recipient has its own replay window. | Two members had no leader for 30 s. |
+| [fast-clock](bugs/fast-clock.md) | The nodes time a rebuild's wait too. | An acknowledged write was lost. |
+| [router-cluster](bugs/router-cluster.md) | A Router checks the cluster's ID. | A write went to another cluster. |
+| [gc-repeated-commit](bugs/gc-repeated-commit.md) | Below the horizon, an outcome is unknown. | A committed transfer was told to run again. |
+| [reverse-scan](bugs/reverse-scan.md) | A range must hold the scan's upper bound. | A scan left out a range. |
+| [timestamp-zero](bugs/timestamp-zero.md) | The timestamp 0 is refused. | A committed key did not exist. |
+| [cached-lost-outcome](bugs/cached-lost-outcome.md) | A node has an abandoned transaction ended. | A request stayed refused for two minutes. It did so in a build with this edit alone, too. |
+| [deleted-directory-counts-as-sound](bugs/deleted-directory-counts-as-sound.md) | A sync checks the file's name. | The node did not stop. |
+| [unsaved-hold-is-shown](bugs/unsaved-hold-is-shown.md) | A list waits for the roll. | The hold was shown. |
+| [lock-lives-as-long-as-begin-waited](bugs/lock-lives-as-long-as-begin-waited.md) | A lock's age counts from its timestamp's arrival. | The lock was to live for 5 s. |
+| [http-dot-key](bugs/http-dot-key.md) | Dots in a key are escaped. | The key "." got the first range. |
+| [http-old-route](bugs/http-old-route.md) | HTTP's routes are checked as lookups are. | It gave a route from before a split. |
+| [remove-unrouted](bugs/remove-unrouted.md) | A removal is not final while routes are missing. | The only copies of a write were refused for good. |
+| [displaced-notary](bugs/displaced-notary.md) | Only a stand-in displaces a node. | A key read as its old value. |
+
+The scenes of [retired-witness](bugs/retired-witness.md) and [tombstone-returns](bugs/tombstone-returns.md), which run on real processes at level 1, failed too, with both fixes undone in one build.
+
+**Three scenes passed without their fixes.** The simulation is not the cause: with the same edits, they also pass at 34cd99f6 on real processes. Later safeguards probably make up for these fixes. A smaller test catches each edit.
+
+| bug | the scene that passes | the test that fails |
+|---|---|---|
+| [old-generation-ids](bugs/old-generation-ids.md) | `TestTwoGroupsAfterRecoverShareNoID` | `TestALeaderKeepsClearOfAnotherGenerationsIDs` |
+| [manifest-hole](bugs/manifest-hole.md) | `TestAFlippedBitInTheManifestGivesNoOldValue` | `TestNoDamagedFileGivesOldDataOrDestroysATable` |
+| [unnamed-nodes-return](bugs/unnamed-nodes-return.md) | `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` | `TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut` |
+
 ## What is left
 
 - A change to the product changes what each seed does. So a scene that fails on a few seeds in a hundred can still fail a later commit, though it then fails every time. `-fresh` looks for those.
