@@ -47,6 +47,8 @@ func realSyscall(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2, errno uintptr)
 var (
 	//go:linkname allocatedBytes runtime.simAllocated
 	allocatedBytes uint64
+	//go:linkname allocationStamp runtime.simStamp
+	allocationStamp byte
 	//go:linkname randomState runtime.seededState
 	randomState uint64
 

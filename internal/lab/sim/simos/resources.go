@@ -30,9 +30,17 @@ func collectGarbage() {
 			continue
 		}
 		// Each wake-up draws a number, and how many a collection has differs from run to run.
-		before := randomState
+		// So does what it allocates.
+		random := randomState
+		stamp := allocationStamp
 		runtime.GC()
-		randomState = before
+		// Finalizers and cleanups empty caches, so they must have run before the scene goes on.
+		// Nothing is preempted, so each of their goroutines runs out of work in one turn.
+		for range 10 {
+			runtime.Gosched()
+		}
+		randomState = random
+		allocationStamp = stamp
 		collectedAt = allocatedBytes
 	}
 }
