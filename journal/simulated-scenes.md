@@ -105,6 +105,9 @@ The scenes of [retired-witness](bugs/retired-witness.md) and [tombstone-returns]
 
 ## What is left
 
+- **A run can still depart from its seed just after a collection.** With five collections forced in 6 s, 3 runs of 25 did. With finalizers drained first, 2 of 50 did,
+  which may be chance. In the one trace, the first difference came 5 ms after the first collection: three more allocations, and another state of the random stream. The cause is not known.
+  Most scenes allocate the 192 MiB that start a collection. So if a failure does not replay, run its command again.
 - A change to the product changes what each seed does. So a scene that fails on a few seeds in a hundred can still fail a later commit, though it then fails every time. `-fresh` looks for those.
   Three passes on further seeds with pauses, of 406 scenes each, had two such failures, both dealt with above.
 - About 50 tests need a build at format level 1 or of an old release, and stay real.
