@@ -307,6 +307,7 @@ func (s Survey) plan(
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
 	if !call.missesNoRoll() {
 		var untilOffBy time.Duration
+		state = state.WithFirstLead()
 		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis, leadership.LeadIn(state.Records))
 		p.Wait += untilOffBy + guessWait
 		clockMillis += guessWait.Milliseconds()

@@ -41,6 +41,8 @@ type Origin struct {
 	ID        uint64              `json:"ids_above,string,omitempty"`
 	// Cluster is the cluster's ID, or 0 for a random one.
 	Cluster uint64 `json:"cluster,string,omitempty"`
+	// LeadMillis is how far Timestamp was ahead of the wall clocks. The founding fills it in.
+	LeadMillis int64 `json:"lead_ms,omitempty"`
 }
 
 // OriginIn returns false for a cluster that an earlier release has founded.
@@ -52,6 +54,16 @@ func OriginIn(records map[string][]byte) (o Origin, found bool) {
 func LeadIn(records map[string][]byte) (millis int64) {
 	_ = json.Unmarshal(records[LeadKey], &millis) // It is usually missing.
 	return millis
+}
+
+// WithFirstLead takes the lead back to what it was at the founding. Restoring an early backup can
+// bring that much back at any time, and a later backup or log would know nothing of it.
+func (s State) WithFirstLead() State {
+	o, _ := OriginIn(s.Records)
+	if o.LeadMillis == 0 {
+		return s
+	}
+	return s.withRecords(map[string][]byte{LeadKey: encode(o.LeadMillis)})
 }
 
 // withLead returns what some wall clocks say of the group's time.
@@ -66,25 +78,21 @@ func (s State) withLead(walls []int64) (shifted []int64) {
 // applyTo returns a founding state that begins at this origin. wallMillis is the time that most of
 // the members' wall clocks have reached.
 func (o Origin) applyTo(s State, wallMillis int64) (State, error) {
-	leadMillis := o.Timestamp.Millis() - wallMillis
-	if leadMillis > MaxLead.Milliseconds() {
+	o.LeadMillis = max(o.Timestamp.Millis()-wallMillis, 0)
+	if o.LeadMillis > MaxLead.Milliseconds() {
 		const layout = "2006-01-02 15:04:05 UTC"
 		return s, fmt.Errorf("%w: it is of %s, and the members' clocks say %s: check the value, "+
 			"its time zone and those clocks, or wait until it is under an hour ahead",
 			ErrFloorAhead, o.Timestamp.Time().UTC().Format(layout),
 			time.UnixMilli(wallMillis).UTC().Format(layout))
 	}
-	records := map[string][]byte{OriginKey: encode(o)}
 	if o.Timestamp != 0 {
 		s.Ceiling = timestamp.At(o.Timestamp.Millis() + 1)
 		s.ClockMillis = max(wallMillis, o.Timestamp.Millis())
-		if leadMillis > 0 {
-			records[LeadKey] = encode(leadMillis)
-		}
 	}
 	if o.Cluster != 0 {
 		s.Cluster = o.Cluster
 	}
 	s.IDs = o.ID
-	return s.withRecords(records), nil
+	return s.withRecords(map[string][]byte{OriginKey: encode(o)}).WithFirstLead(), nil
 }

@@ -58,6 +58,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/recover",
 			"P1|give a later time",
 		},
+		"recovering with only the lead that was left": {
+			[]mutant.Edit{{
+				File: "internal/recovery/plan.go",
+				Old:  "state = state.WithFirstLead()",
+				New:  "",
+			}},
+			"TestALaterBackupIsRestoredAboveAnEarlierOnesLead",
+			"P1",
+		},
 		"holding the lease above the durable ceiling": {
 			[]mutant.Edit{{
 				File: leadership + "horizon.go",

@@ -3,6 +3,7 @@ package groupsim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -99,6 +100,35 @@ func TestTimestampsThatAreAheadOfTheClocksDoNotRepeat(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An early backup brings back a lead that the group had long lost. A later one knows nothing of it.
+func TestALaterBackupIsRestoredAboveAnEarlierOnesLead(t *testing.T) {
+	const lead = 30 * time.Second
+	playFromFloor(t, 3, lead, func(s scene) {
+		a, _, _ := s.three()
+		early := a.node.State()
+		// Catching up takes over 10 minutes, so the true time skips ahead instead.
+		s.setEveryWallClockBack(-lead)
+		s.nodesWallOffset = lead
+		s.Run(time.Second)
+		late := a.node.State()
+		late.Records = maps.Clone(late.Records)
+		delete(late.Records, leadership.LeadKey) // Placement does so, and is not simulated here.
+		for _, backup := range []leadership.State{early, late} {
+			for _, m := range s.Members {
+				m.PutBackDisk(leadership.Log{})
+			}
+			clear(s.checker.log)
+			s.Run(time.Second)
+			s.watchLag = s.Drift() - lead // The operator gives the true time.
+			s.restore(a, backup)
+			s.outwait()
+			s.powerCut(s.Members...)
+			s.Run(time.Second)
+			s.mustServe(recoveryTime)
+		}
+	})
 }
 
 func TestAFloorFarAheadOfMostClocksIsRefused(t *testing.T) {
