@@ -68,6 +68,6 @@ majority, `--off-by`, or `--disk-lost`. None showed its bug. One could not finis
 
 ## What is left
 
-- A silent minority that has most of the votes, such as the only voter just after a recovery, is replaced unasked, also by an unattended recovery. If it was suspended with
+- A silent minority that has most of the votes, such as the only voter just after a recovery, is replaced unasked by an unattended recovery ([`recover` asks](bugs/suspended-only-voter.md)). If it was suspended with
   its clocks, it can serve for 30 s more. To ask would cost an operator after ordinary power cuts. [The promises](../docs/promises.md) list it.
 - Nothing enforces that the named members are emptied.

@@ -87,7 +87,7 @@ func (s Survey) checkSwitchedOff(
 	// An old group that lacks the keepers and most of its members has no reserve, and stops by
 	// itself. A silent majority would stop only by its monotonic clocks, which stand still in a
 	// suspended VM, and the few that answer could be copies of members that it still hears.
-	stopsByItself := c.missesNoRoll() && s.checkMostSurvive(state, c) == nil
+	stopsByItself := c.missesNoRoll() && s.silentAreFew(state, c)
 	var names []string
 	if len(unnamed) > 0 && !stopsByItself {
 		p.missing.ask("The old members (%s) may be suspended, or serving where this machine "+
@@ -118,13 +118,26 @@ func (s Survey) checkSwitchedOff(
 	return !s.isRestore && (c.IsConclusive || len(members) < 3), nil
 }
 
+// silentAreFew says that the silent members are a minority. Even that can have most votes, as while
+// a group grows, and a generation begins with one voter, which no older log shows. An unattended
+// recovery goes on all the same, since ordinary power cuts must need no operator.
+func (s Survey) silentAreFew(state leadership.State, c rollCall) bool {
+	voters := state.Members.Voters()
+	silent := slices.DeleteFunc(slices.Clone(voters), func(m leadership.Member) bool {
+		return s.answerOf(m, state.Cluster) != nil
+	})
+	mayHaveMostVotes := 2*len(silent) > len(voters) ||
+		state.Generation < c.newest.Version.Fence.Generation
+	return s.checkMostSurvive(state, c) == nil && (s.Unattended || !mayHaveMostVotes)
+}
+
 // ifMembersReturn is empty if the keepers' promises keep the old members from serving again.
 // Otherwise those may have no roll, or a later one whose keepers nobody here knows of.
 func (c rollCall) ifMembersReturn() string {
 	if c.missesNoRoll() {
 		return ""
 	}
-	return ", and start again only on empty directories"
+	return ", and start again only on empty directories, like any member that has joined since"
 }
 
 // explain is empty if the missing keepers are all silent.

@@ -67,3 +67,40 @@ func TestASuspendedMajorityMustBeNamed(t *testing.T) {
 		}
 	})
 }
+
+// After a recovery one member has every vote. The others return while it is suspended.
+func TestASuspendedOnlyVoterMustBeNamed(t *testing.T) {
+	for _, logs := range []string{"from before the recovery", "that show one voter"} {
+		t.Run(logs, func(t *testing.T) {
+			playWithRoll(t, 3, 5, func(s scene) {
+				const suspension = 2 * time.Minute
+				a, b, c := s.three()
+				a.Reboot()
+				b.Reboot()
+				s.Run(5 * time.Second)
+				if err := s.outcomeOf(recoveryRun{asked: c}); err != nil {
+					t.Fatal(err)
+				}
+				s.mustServe(5 * time.Second)
+				s.Run(6 * time.Second)
+				a.Start()
+				b.Start()
+				if logs == "that show one voter" {
+					generation := c.node.State().Generation
+					s.RunUntil(10*time.Second, func() bool {
+						return a.SaveDisk().Last().Generation == generation
+					})
+				}
+				s.Isolate(c)
+				c.Freeze(suspension, true)
+				c.WallOffset = -suspension
+				s.Run(5 * time.Second)
+				err := s.outcomeOf(recoveryRun{asked: a, namesNobody: true})
+				s.Run(suspension + 30*time.Second)
+				if s.Violations() == nil {
+					s.mustBeAskedFor(c.name, err)
+				}
+			})
+		})
+	}
+}
