@@ -12,6 +12,7 @@ counter for lost or doubled commits. The operator was a script that added just t
 | [Two restores take time back after moving in](../bugs/early-backup-brings-lead-back.md) | In the simulator. A real run of 3 minutes did not show it, since a lead only begins to shrink after 5. | Fixed. |
 | `--ignore-store` for three keepers of five, and the old site returns behind a cut link | The old group served within 2 s if its members kept their disks, against the refusal's words. Emptied, they gave nothing for 70 s. | A known issue. The refusal now also covers members that joined since. |
 | Nodes that are turned away become keepers | Three such nodes were a cluster's only ones, and refused its roll. Timestamps stopped within 45 s. That cluster had reused the ID of one that Meridian had served, which the manual forbids. | A known issue. |
+| `init --cluster-id` beside the running nodes of a cluster that Meridian had served | The new group took them over, and their data was read and written. They stored no roll, so the timestamps' time stood still within 40 s, under DEGRADED. | A known issue. |
 | An observer's certificate, used for timestamps | It is refused, but with "expected fast lane version 2, got 84", since the refusal is in HTTP. | Not changed. |
 | Finalizing right after an unwrapped client's first timestamp at a relay | It went through, since frontends tell twice a second. Two seconds later it was refused. | Not changed: that client then gets an error with the remedy. |
 
@@ -40,4 +41,4 @@ counter for lost or doubled commits. The operator was a script that added just t
 ## Not tried
 
 Keepers that change during a partition, which a test in the simulator covers, and a restore of a group whose clocks had been far ahead.
-Nor was 0.2.0 put through the same power cuts.
+Nodes that report no timestamp: the README lists the two ways in that their author knows of. Nor was 0.2.0 put through the same power cuts.
