@@ -3,6 +3,7 @@ module github.com/ledgerline/meridian/client
 go 1.25
 
 require (
+	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/dchest/siphash v1.2.3
 	github.com/pingcap/kvproto v0.0.0-20260608025309-50b863799195
 	github.com/tidwall/btree v1.8.2

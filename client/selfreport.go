@@ -96,6 +96,6 @@ func (r *selfReporter) next(now, stillWaiting time.Duration) *fastlane.SelfRepor
 	r.report.LongestWait = max(r.waits.longest, stillWaiting)
 	r.report.Failing = r.calls.failing(now)
 	r.reportedAt = now
-	r.waits = waitCounts{}
+	r.waits.reset()
 	return &r.report
 }

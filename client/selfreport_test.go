@@ -12,18 +12,19 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-func TestAReportedPercentileIsNeverTooLowAndAtMostAnEighthTooHigh(t *testing.T) {
+func TestAReportedPercentileIsNeverTooLowAndAtMostASixteenthTooHigh(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		micros := rapid.SliceOfN(rapid.Uint32(), 1, 300).Draw(t, "waits")
 		var counts waitCounts
 		for _, wait := range micros {
-			counts.add(time.Duration(wait)*time.Microsecond, 2)
+			// With 100 requests in each answer, no percentile's rank needs rounding.
+			counts.add(time.Duration(wait)*time.Microsecond, 100)
 		}
 		slices.Sort(micros)
 		for _, percent := range []int{50, 99} {
 			want := time.Duration(micros[(percent*len(micros)+99)/100-1]) * time.Microsecond
-			got := counts.percentile(uint64(percent))
-			if got < want || got > want+want/8+time.Microsecond {
+			got := counts.percentile(float64(percent))
+			if got < want || got > want+want/16 {
 				t.Fatalf("percentile %d is %v, and not %v", percent, want, got)
 			}
 		}
@@ -40,6 +41,11 @@ func TestAReportCoversOnlyTheTimeSinceTheLast(t *testing.T) {
 	if stalled.Period != 2*time.Second || stalled.Requests != 0 || stalled.P99Wait != 0 ||
 		stalled.LongestWait != time.Second {
 		t.Errorf("the report in a stall is %+v", stalled)
+	}
+	r.waits.add(10*time.Microsecond, 1)
+	r.waits.add(time.Second, 1)
+	if next := r.next(5*time.Second, 0); next.MedianWait != 10*time.Microsecond {
+		t.Errorf("the next report is %+v", next)
 	}
 }
 

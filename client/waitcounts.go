@@ -2,19 +2,20 @@ package client
 
 import (
 	"math"
-	"math/bits"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// Each doubling of a wait has 2^subBucketBits buckets, so a percentile errs by an eighth at most.
-const subBucketBits = 3
+// maxWaitMicros is the longest wait that a self-report can state.
+const maxWaitMicros = math.MaxUint32
 
-// waitCounts is a log-linear histogram of waits in microseconds, as in HdrHistogram. It is our own
-// because every gateway would inherit a library, and 10,000 clients in one process need it small.
+// waitCounts has the waits of one period. Its zero value is ready for use.
 type waitCounts struct {
 	total   uint32
 	longest time.Duration
-	buckets [(33 - subBucketBits) << subBucketBits]uint32
+	// micros has one significant figure, so it takes under 4 KB, and errs by a sixteenth at most.
+	micros *hdrhistogram.Histogram
 }
 
 // add counts the requests that one answer has served, all with the wait of the oldest.
@@ -22,23 +23,27 @@ func (w *waitCounts) add(wait time.Duration, requests int) {
 	if requests == 0 {
 		return
 	}
-	micros := uint32(min(max(wait.Microseconds(), 0), math.MaxUint32))
-	shift := max(bits.Len32(micros)-1-subBucketBits, 0)
-	w.buckets[shift<<subBucketBits+int(micros>>shift)] += uint32(requests)
+	if w.micros == nil {
+		w.micros = hdrhistogram.New(1, maxWaitMicros, 1)
+	}
+	inRange := min(max(wait.Microseconds(), 0), maxWaitMicros)
+	_ = w.micros.RecordValues(inRange, int64(requests)) // It fails only out of range.
 	w.total += uint32(requests)
 	w.longest = max(w.longest, wait)
 }
 
-// percentile returns a wait that this share of the requests did not exceed.
-func (w *waitCounts) percentile(percent uint64) time.Duration {
-	var counted uint64
-	for i, count := range w.buckets {
-		counted += uint64(count)
-		if 100*counted >= percent*uint64(w.total) {
-			shift := max(i>>subBucketBits-1, 0)
-			end := time.Duration(i-shift<<subBucketBits+1) << shift
-			return min(end*time.Microsecond, w.longest)
-		}
+// percentile returns a wait that this share of the requests did not exceed, to the nearest request.
+func (w *waitCounts) percentile(percent float64) time.Duration {
+	if w.total == 0 {
+		return 0
 	}
-	return w.longest
+	return min(time.Duration(w.micros.ValueAtPercentile(percent))*time.Microsecond, w.longest)
+}
+
+func (w *waitCounts) reset() {
+	if w.total > 0 {
+		w.micros.Reset()
+	}
+	w.total = 0
+	w.longest = 0
 }

@@ -8,12 +8,12 @@ every frontend in its roster.
 
 | step | cost, on crowded cores, in three runs |
 |---|---|
-| The client counts one answer's wait (`BenchmarkCountingAWait`) | 3 to 6 ns |
+| The client counts one answer's wait (`BenchmarkCountingAWait`) | 10 to 11 ns |
 | A frontend takes one report (`BenchmarkTakingASelfReport`) | 144 to 155 ns, and no allocation |
 
 By that sum, the 5,000 reports a second of 10,000 gateways take under 0.1% of one core in the whole
 cluster. Each adds about 90 bytes to a frame that was sent anyway. We did not time a whole fleet with
-and without them. None of the options below was built: they were weighed on paper.
+and without them. The options for gathering were weighed on paper, and only one was built.
 
 ## How reports reach an operator
 
@@ -35,9 +35,13 @@ second for a session. It answers "what share of gateways wait long?", in which a
 as much as a busy one. Three numbers are also easier for a client in another language.
 
 The client counts each request with the wait of the oldest in its batch, since that is known without
-reading a clock for each. Its buckets add up to an eighth. So both percentiles err on the high side.
+reading a clock for each. Its buckets add up to a sixteenth. So both percentiles err on the high side.
 A request that its caller gave up is not counted. While none is answered, the report has the age of
 the oldest that still waits.
+
+The first client counted in 40 lines of its own (21b56d1a), to spare every gateway a dependency. That
+took 3 to 6 ns and 1 KB. HdrHistogram takes 10 to 11 ns and under 4 KB, and links no other module. Neither
+matters beside an answer's system call, so the library replaced it.
 
 ## Liars
 

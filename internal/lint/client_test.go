@@ -18,6 +18,7 @@ const clientGoVersion = "1.25"
 
 // A gateway that takes only timestamps and routes links no others than these.
 var clientRequirements = []string{
+	"github.com/HdrHistogram/hdrhistogram-go",
 	"github.com/dchest/siphash",
 	"github.com/tidwall/btree",
 	"pgregory.net/rapid", // Only tests import it.
