@@ -409,3 +409,6 @@ func (nodes Nodes) Apart() []rangemap.NodeID {
 
 // IsRackBound says whether the loss of one rack might stop the range.
 func (s Assessment) IsRackBound() bool { return s.spare == 0 || s.inOneRack > s.spare }
+
+// SeemsServed is also true of a range that shows no fault, on nodes that never report evidence.
+func (s Assessment) SeemsServed() bool { return s.Availability == Served || s.unchecked }

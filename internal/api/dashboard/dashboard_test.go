@@ -42,13 +42,13 @@ func rangeMapOf(t testing.TB, ranges int) *rangemap.Map {
 	return rangeMap
 }
 
-func leading(rangeMap *rangemap.Map) *History {
+func leading(rangeMap *rangemap.Map, unserved ...rangemap.RangeID) *History {
 	return &History{Sources: Sources{
 		Inspect: func(_ context.Context, look Look) error { return look(rangeMap, nil, 0) },
-		Sweep: func(_ context.Context, visit func(*rangemap.Range) bool) error {
+		Sweep: func(_ context.Context, visit func(*rangemap.Range, bool) bool) error {
 			var r rangemap.Range
 			for r = range rangeMap.Scan(nil, nil) {
-				visit(&r)
+				visit(&r, !slices.Contains(unserved, r.ID))
 			}
 			return nil
 		},
@@ -66,6 +66,62 @@ func TestHeatCountsEachRangeOnceInItsOwnRow(t *testing.T) {
 			heat.Loads[len(heat.Loads)-1] < 1e6 {
 			t.Errorf("of %d ranges: %v", ranges, heat.Loads)
 		}
+	}
+}
+
+func TestHeatLeavesOutTheLastLoadOfARangeThatIsNotServed(t *testing.T) {
+	const last = 2 * heatRows
+	heat, _ := leading(rangeMapOf(t, last), 1, 2, last).measure(t.Context())
+	if !slices.Equal(heat.UnknownRows, []int{0, heatRows - 1}) || slices.Max(heat.Loads) != 2 {
+		t.Errorf("the unknown rows are %v, and the loads %v", heat.UnknownRows, heat.Loads)
+	}
+}
+
+// recordOutage records a minute, in which nothing answers from 10.1 s until 53.6 s.
+func recordOutage(t *testing.T) (all Excerpt) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		now := func() time.Duration { return time.Since(began) }
+		isOut := func() bool { return now().Seconds() > 10.1 && now().Seconds() < 53.6 }
+		h := &History{Sources: Sources{
+			Now:    now,
+			Status: func() leadership.Status { return leadership.Status{} },
+			Frontends: func() []fastlane.Frontend {
+				if isOut() {
+					return []fastlane.Frontend{{}}
+				}
+				return []fastlane.Frontend{{Timestamps: 100, WorstWaitMicros: 688_000}}
+			},
+			Inspect: func(context.Context, Look) error { return leadership.ErrNotLeader },
+			AskLeader: func(context.Context) (Digest, error) {
+				if isOut() {
+					return Digest{}, leadership.ErrNotLeader
+				}
+				return Digest{Heat: Heat{Serial: 1, Loads: []int64{7}}}, nil
+			},
+		}}
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		h.Record(ctx)
+		all = h.After(0)
+	})
+	return all
+}
+
+func TestTheWaitIsUnknownThroughAnOutageAndAtItsEnd(t *testing.T) {
+	for _, m := range recordOutage(t).Moments {
+		if isUnknown := m.At > 10 && m.At <= 54; (m.SlowestMs == nil) != isUnknown {
+			t.Errorf("at %v s, the wait should be unknown: %t", m.At, isUnknown)
+		}
+		if m.At == 54 && m.QuietMs != 43_625 {
+			t.Errorf("the outage is said to have taken %v ms", m.QuietMs)
+		}
+	}
+}
+
+func TestTheHeatEndsWhileNoLeaderAnswers(t *testing.T) {
+	if got := fmt.Sprint(recordOutage(t).Heat); got != "[{1 [7] []} {11 [] []} {54 [7] []}]" {
+		t.Errorf("the columns are %s", got)
 	}
 }
 
@@ -101,7 +157,7 @@ func TestHistoryAddsUpTheFrontendsAndForgets(t *testing.T) {
 		h.Record(ctx)
 		all := h.After(0)
 		last := all.Moments[len(all.Moments)-1]
-		if last.TimestampsPerS != 120 || last.SlowestMs != 3 || last.Leader != "a" ||
+		if last.TimestampsPerS != 120 || *last.SlowestMs != 3 || last.Leader != "a" ||
 			last.ToRepair != 4 {
 			t.Errorf("the last moment is %+v", last)
 		}

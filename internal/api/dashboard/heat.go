@@ -27,6 +27,8 @@ type Heat struct {
 	// Loads has each row's keys read and written a second, and FirstKeys has each row's first key.
 	Loads     []int64  `json:"loads"`
 	FirstKeys [][]byte `json:"first_keys"`
+	// UnknownRows have a range whose last reported load may be out of date. Loads leaves it out.
+	UnknownRows []int `json:"unknown_rows,omitempty"`
 }
 
 func (h *History) keepMeasuring(ctx context.Context) {
@@ -59,13 +61,18 @@ func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
 	rows := min(heatRows, ranges)
 	seen := 0
 	most := ranges + ranges/1000
-	err = h.Sweep(ctx, func(r *rangemap.Range) bool {
+	err = h.Sweep(ctx, func(r *rangemap.Range, isServed bool) bool {
 		if len(heat.Loads) <= min(seen*rows/ranges, rows-1) {
 			heat.Loads = append(heat.Loads, 0)
 			heat.FirstKeys = append(heat.FirstKeys,
 				bytes.Clone(r.Start[:min(len(r.Start), maxLabelBytes)]))
 		}
-		heat.Loads[len(heat.Loads)-1] += r.Load.ReadKeys + r.Load.WriteKeys
+		// A range that nobody serves sends no report, so the map keeps its last load.
+		if row := len(heat.Loads) - 1; isServed && r.Fresh {
+			heat.Loads[row] += r.Load.ReadKeys + r.Load.WriteKeys
+		} else if n := len(heat.UnknownRows); n == 0 || heat.UnknownRows[n-1] != row {
+			heat.UnknownRows = append(heat.UnknownRows, row)
+		}
 		seen++
 		return seen <= most
 	})

@@ -25,10 +25,14 @@ const (
 type Moment struct {
 	At             float64 `json:"at"`
 	TimestampsPerS float64 `json:"timestamps_per_s"`
-	// SlowestMs is the longest that any frontend held a request.
-	SlowestMs float64  `json:"slowest_ms"`
-	Leader    string   `json:"leader"`
-	Up        []string `json:"up"`
+	// SlowestMs is the longest that any frontend held a request which it answered. It is nil if
+	// QuietMs is a second or more: a gateway may have asked again and again all that time.
+	SlowestMs *float64 `json:"slowest_ms"`
+	// QuietMs is the longest stretch that reaches into this second, and in which the member heard of
+	// no answer. It cannot tell an outage from a time when nobody asked.
+	QuietMs float64  `json:"quiet_ms"`
+	Leader  string   `json:"leader"`
+	Up      []string `json:"up"`
 	// Backlog is nil if no leader has said.
 	*Backlog
 }
@@ -46,10 +50,12 @@ type Digest struct {
 	Heat Heat `json:"heat"`
 }
 
-// Column is the loads of one Heat.
+// Column is the loads of one Heat, which hold until the next Column. One without loads begins a
+// time in which none are known.
 type Column struct {
-	At    float64 `json:"at"`
-	Loads []int64 `json:"loads"`
+	At          float64 `json:"at"`
+	Loads       []int64 `json:"loads"`
+	UnknownRows []int   `json:"unknown_rows,omitempty"`
 }
 
 // Look reads the range map and the planner, under their lock.
@@ -61,9 +67,9 @@ type Sources struct {
 	Status    func() leadership.Status
 	Frontends func() []fastlane.Frontend
 	// Inspect and Sweep fail unless this member leads. Sweep visits every range, and holds the
-	// range map's lock only briefly at a time.
+	// range map's lock only briefly at a time. isServed is false unless clients seem able to use it.
 	Inspect func(context.Context, Look) error
-	Sweep   func(ctx context.Context, visit func(*rangemap.Range) bool) error
+	Sweep   func(ctx context.Context, visit func(r *rangemap.Range, isServed bool) bool) error
 	// AskLeader returns the Digest of the leader's History.
 	AskLeader func(context.Context) (Digest, error)
 }
@@ -118,16 +124,30 @@ func (h *History) Record(ctx context.Context) {
 	tasks.Go(func() { every(ctx, time.Second, func() { h.askLeader(ctx) }) })
 	tasks.Go(func() { h.keepMeasuring(ctx) })
 	var moment Moment
+	var slowestMs float64
+	var quiet time.Duration
+	answeredAt := h.Now()
 	samples := 0
 	every(ctx, time.Second/samplesPerMoment, func() {
+		now := h.Now()
+		quiet = max(quiet, now-answeredAt)
 		for _, frontend := range h.Frontends() {
 			moment.TimestampsPerS += float64(frontend.Timestamps) / samplesPerMoment
-			moment.SlowestMs = max(moment.SlowestMs, float64(frontend.WorstWaitMicros)/1000)
+			slowestMs = max(slowestMs, float64(frontend.WorstWaitMicros)/1000)
+			if frontend.Timestamps > 0 {
+				answeredAt = now
+			}
 		}
 		samples++
 		if samples == samplesPerMoment {
+			moment.QuietMs = float64(quiet.Milliseconds())
+			if quiet < time.Second && moment.TimestampsPerS > 0 {
+				moment.SlowestMs = new(slowestMs)
+			}
 			h.add(moment)
 			moment = Moment{}
+			slowestMs = 0
+			quiet = 0
 			samples = 0
 		}
 	})
@@ -171,15 +191,17 @@ func (h *History) askLeader(ctx context.Context) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.backlog = nil
-	if err != nil {
-		return
+	if err == nil {
+		h.backlog = &digest.Backlog
 	}
-	h.backlog = &digest.Backlog
-	if digest.Heat.Serial != h.heat.Serial && len(digest.Heat.Loads) > 0 {
+	if err != nil || len(digest.Heat.Loads) == 0 {
+		digest.Heat = Heat{FirstKeys: h.heat.FirstKeys} // The earlier columns keep their labels.
+	}
+	if digest.Heat.Serial != h.heat.Serial {
 		now := h.Now().Seconds()
 		h.heat = digest.Heat
 		recent := after(h.columns, now-historyLength.Seconds())
-		h.columns = append(recent, Column{now, digest.Heat.Loads})
+		h.columns = append(recent, Column{now, digest.Heat.Loads, digest.Heat.UnknownRows})
 	}
 }
 

@@ -153,3 +153,48 @@ func TestANewcomerSeesWhichZoneIsLost(t *testing.T) {
 		"zone north 1 0 member c cannot be lost,zone west 1 0 member b cannot be lost")
 	awaitIn(t, tab, "survives.textContent", "It cannot lose zone north or west.")
 }
+
+func TestANewcomerIsToldWhatIsNotKnownInAnOutage(t *testing.T) {
+	addr := startDev(t)
+	tab := openBrowser(t)
+	await := func(script, part string) { t.Helper(); awaitIn(t, tab, script, part) }
+	press := func(labels ...string) {
+		t.Helper()
+		for _, label := range labels {
+			await(fmt.Sprintf(
+				`document.querySelector('[aria-label="%s"]:not([hidden])').click() ?? "pressed"`,
+				label), "pressed")
+		}
+	}
+	// This says whether the right edge of the heat map has a hot pixel.
+	const isHotNow = `(c => c.getContext("2d").getImageData(c.width - 8, 0, 1, c.height).data
+		.some((red, i, all) => i % 4 == 0 && red > 150 && all[i + 1] < 100))
+		(document.querySelector("#heat canvas"))`
+	const laneOfA = `[...document.querySelector(".lane").children].map(bar => bar.className)`
+
+	labtest.Await(t, func() error {
+		return chromedp.Do(tab, chromedp.Navigate("http://"+addr+"/#light"))
+	})
+	await("headline.textContent", "Healthy")
+	await(isHotNow, "true")
+	labtest.Must(t, chromedp.Do(tab, chromedp.SendKeys("#search input", "k00000042\r")))
+	await("found.textContent", "follower")
+
+	for node := 1; node <= 6; node++ {
+		press(fmt.Sprint("freeze node ", node))
+	}
+	await("found.textContent.match(/r\\d+silent/g)?.length", "3")
+	await(isHotNow, "false")
+
+	press("freeze member b", "freeze member c")
+	await("figures.textContent", "unknown: no answer for")
+	await(laneOfA+".at(-1)", "leaderless")
+
+	// No member is left to which the page could move.
+	press("freeze member a")
+	await("members.textContent.match(/frozen/g)?.length", "3")
+	await(laneOfA+".at(-1)", "unknown")
+	await("found.textContent", "Nothing is known")
+	press("revive member a")
+	await(laneOfA, "unknown,leaderless")
+}

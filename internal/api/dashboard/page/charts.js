@@ -49,7 +49,10 @@ function chart(id, { lines, format, left = {}, hooks, y }) {
           points: { show: false },
           stroke: () => colour(tone),
           fill: filled && (() => colour(tone) + "22"),
-          value: (u, value, series) => format(value ?? u.data[series]?.at(-1) ?? 0),
+          value: (u, value, series, index) => {
+            const known = index == null ? u.data[series]?.at(-1) : value;
+            return known == null ? "unknown" : format(known);
+          },
         })),
       ],
     },
@@ -62,9 +65,33 @@ function chart(id, { lines, format, left = {}, hooks, y }) {
   return plot;
 }
 
-const rate = chart("rate", { format: short, lines: [{ tone: "accent", filled: true }] });
-const wait = chart("wait", { format: millis, lines: [{ tone: "second", filled: true }] });
+// hatching is the fill of whatever is not known.
+function hatching(ctx) {
+  const tile = new OffscreenCanvas(8, 8).getContext("2d");
+  tile.fillStyle = colour("card");
+  tile.fillRect(0, 0, 8, 8);
+  tile.fillStyle = colour("quiet");
+  for (let i = 0; i < 8; i++) tile.fillRect(i, 7 - i, 1, 1);
+  return ctx.createPattern(tile.canvas, "repeat");
+}
+
+// hatchNulls covers the times for which a chart's first line has no value.
+function hatchNulls({ ctx, bbox, data: [times, values], valToPos }) {
+  const x = at => Math.round(valToPos(at, "x", true));
+  ctx.save();
+  ctx.fillStyle = hatching(ctx);
+  times.forEach((at, i) => {
+    if (values[i] === null)
+      ctx.fillRect(x(at), bbox.top, x(times[i + 1] ?? at) - x(at), bbox.height);
+  });
+  ctx.restore();
+}
+
+const hooks = { draw: [hatchNulls] };
+const rate = chart("rate", { hooks, format: short, lines: [{ tone: "accent", filled: true }] });
+const wait = chart("wait", { hooks, format: millis, lines: [{ tone: "second", filled: true }] });
 const backlog = chart("backlog", {
+  hooks,
   format: short,
   left: {
     incrs: [1, 2, 5]
@@ -78,7 +105,7 @@ const backlog = chart("backlog", {
 });
 
 // Each column of the heat map is one measurement. Its rows hold equally many ranges, with the first
-// keys at the top.
+// keys at the top. A column without loads begins a time in which none are known.
 let columns = [];
 let firstKeys = [];
 const keyAt = fraction =>
@@ -88,21 +115,22 @@ function drawHeat({ ctx, bbox, valToPos }) {
   // An even load must not look hot, so the top of the scale is at least six times the mean.
   const top = ({ loads }) =>
     Math.max(...loads, (6 * loads.reduce((sum, load) => sum + load)) / loads.length);
-  const hottest = Math.max(1, ...columns.map(top));
+  const hottest = Math.max(1, ...columns.filter(column => column.loads).map(top));
   ctx.save();
   ctx.beginPath();
   ctx.roundRect(bbox.left, bbox.top, bbox.width, bbox.height, 6);
   ctx.clip();
-  ctx.fillStyle = colour("heat0");
+  ctx.fillStyle = hatching(ctx);
   ctx.fill();
-  columns.forEach(({ at, loads }, i) => {
+  columns.forEach(({ at, loads, unknown_rows }, i) => {
     const [left, right] = [at, columns[i + 1]?.at ?? shown.to].map(t =>
       Math.round(valToPos(t, "x", true)),
     );
     const edge = row => Math.round(bbox.top + (bbox.height * row) / loads.length);
-    loads.forEach((load, row) => {
+    loads?.forEach((load, row) => {
       ctx.fillStyle = heatColour(Math.sqrt(load / hottest));
-      if (load > 0) ctx.fillRect(left, edge(row), right - left, edge(row + 1) - edge(row));
+      if (!unknown_rows?.includes(row))
+        ctx.fillRect(left, edge(row), right - left, edge(row + 1) - edge(row));
     });
   });
   ctx.restore();
@@ -110,11 +138,12 @@ function drawHeat({ ctx, bbox, valToPos }) {
 
 function describeCellUnderCursor(plot) {
   const fraction = plot.cursor.top / plot.over.clientHeight;
-  const loads =
-    plot.over.matches(":hover") &&
-    columns.findLast(({ at }) => at <= plot.posToVal(plot.cursor.left, "x"))?.loads;
-  byID("spot").textContent = loads
-    ? `from ${keyAt(fraction)}: ${whole(loads[Math.floor(fraction * loads.length)] ?? 0)} keys/s`
+  const { loads, unknown_rows } =
+    columns.findLast(({ at }) => at <= plot.posToVal(plot.cursor.left, "x")) ?? {};
+  const row = Math.floor(fraction * loads?.length);
+  const isKnown = loads?.[row] !== undefined && !unknown_rows?.includes(row);
+  byID("spot").textContent = plot.over.matches(":hover")
+    ? `from ${keyAt(fraction)}: ${isKnown ? `${whole(loads[row])} keys/s` : "unknown"}`
     : "";
 }
 
@@ -137,7 +166,8 @@ export function drawCharts(history) {
   rate.setData(series("timestamps_per_s"));
   wait.setData(series("slowest_ms"));
   backlog.setData(series("to_repair", "moves"));
-  columns = history.heat;
+  const blanks = history.moments.filter(moment => moment.isBlank);
+  columns = [...history.heat, ...blanks].sort((a, b) => a.at - b.at);
   firstKeys = history.first_keys ?? [];
   heat.setData([times, times.map(() => null)]);
   // The scale never changes, so uPlot would not otherwise redraw the labels of the keys.

@@ -8,15 +8,18 @@ import { clearLinks, drawLinks } from "./links.js";
 import { drawMembers } from "./members.js";
 import { drawPlanning } from "./planning.js";
 import { drawRacks } from "./racks.js";
-import "./search.js";
+import { pollSearch } from "./search.js";
 import { drawNoVerdict, drawMemberSilent, drawVerdict } from "./verdict.js";
 
 const keptSeconds = 600;
+// Moments are a second apart, and a busy member may be a little late with one.
+const gapSeconds = 2;
 const main = document.querySelector("main");
 
 // Times in history are Unix seconds, by the browser's clock. The member sends seconds since its
 // boot, and adding bootTime converts them. after is the member's time at the last poll.
-const history = { moments: [], heat: [], status: {}, dev: "" };
+// isStale says that the member did not answer the last poll.
+const history = { moments: [], heat: [], status: {}, dev: "", isStale: false };
 let after = 0;
 let bootTime;
 let scene;
@@ -36,6 +39,7 @@ async function pollHistory() {
   Object.assign(history, excerpt, {
     moments: extend(history.moments, excerpt.moments),
     heat: extend(history.heat, excerpt.heat),
+    isStale: false,
   });
   const hint = history.dev && " · a meridian-lab dev cluster: try killing something";
   byID("served").textContent = `served by member ${history.status.name}${hint}`;
@@ -44,6 +48,7 @@ async function pollHistory() {
 }
 
 async function moveToAnotherMember() {
+  history.isStale = true;
   main.classList.add("stale");
   drawMemberSilent(history.status.name);
   draw();
@@ -78,9 +83,20 @@ async function pollScene() {
   drawPlanning(scene, history.moments);
 }
 
+// A member records nothing while it is dead or frozen. withGaps begins each such time with a blank
+// moment, so that nothing is drawn as if it had lasted.
+function withGaps({ moments, isStale }) {
+  const blank = at => ({ at, isBlank: true });
+  const all = isStale ? [...moments, blank(Date.now() / 1000)] : moments;
+  return all.flatMap((moment, i) =>
+    all[i + 1]?.at > moment.at + gapSeconds ? [moment, blank(moment.at + 1)] : [moment],
+  );
+}
+
 function draw() {
-  drawCharts(history);
-  drawMembers(history);
+  const moments = withGaps(history);
+  drawCharts({ ...history, moments });
+  drawMembers({ ...history, moments });
 }
 
 // repeat polls once a second, except while the page is hidden. It waits for each poll to end, so
@@ -100,6 +116,7 @@ await pollDev(history.dev).catch(() => {});
 repeat(pollHistory, moveToAnotherMember);
 repeat(() => pollDev(history.dev));
 repeat(pollScene, () => main.classList.add("no-leader"));
+repeat(pollSearch);
 repeat(pollOverview, () => {
   clearLinks();
   if (!main.classList.contains("stale")) drawNoVerdict();

@@ -5,8 +5,10 @@ import { shown } from "./charts.js";
 import { byID, keep, make } from "./dom.js";
 
 function roleIn(moment, name) {
+  if (moment.isBlank) return "unknown";
   if (moment.leader === name) return "leads";
-  return moment.up.includes(name) ? "follows" : "away";
+  if (!moment.up?.includes(name)) return "away";
+  return moment.leader ? "follows" : "leaderless";
 }
 
 // segments returns one bar for each period in which a member kept its role.
@@ -23,9 +25,10 @@ function segments(moments, name) {
   });
 }
 
-function describe(member, status) {
-  if (!member.up)
-    return { frozen: "frozen", dead: "killed" }[stateOf(member.addr)] ?? "not answering";
+function describe(member, status, isStale) {
+  const fate = { frozen: "frozen", dead: "killed" }[stateOf(member.addr)];
+  if (isStale) return fate ?? (member.name === status.name ? "not answering" : "unknown");
+  if (!member.up) return fate ?? "not answering";
   if (member.name === status.leader) return `leads term ${status.term}`;
   if (member.sick) return "its writes fail or are slow";
   // The JSON key "standing" is the member's disk state, and "current" means verified.
@@ -49,10 +52,10 @@ function memberRow({ name }) {
   ];
 }
 
-export function drawMembers({ status, moments }) {
+export function drawMembers({ status, moments, isStale }) {
   const members = (status.members ?? []).map(member => ({
     ...member,
-    doing: describe(member, status),
+    doing: describe(member, status, isStale),
     segments: segments(moments, member.name),
   }));
   keep(byID("members"), members, member => member.name, memberRow);

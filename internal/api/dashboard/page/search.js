@@ -6,18 +6,29 @@ import { sentence } from "./verdict.js";
 
 const box = byID("search").elements.key;
 
+// sought is the key whose range is shown, or undefined.
+let sought;
+let chosen = "";
+
+// show leaves alone what has not changed, so that a selection outlasts the next poll.
 function show(parts, nodes = []) {
-  byID("found").hidden = parts.length === 0;
-  byID("found").replaceChildren(...parts);
-  choose(nodes);
+  const found = byID("found");
+  found.hidden = parts.length === 0;
+  if (found.textContent !== parts.map(part => part.textContent).join(""))
+    found.replaceChildren(...parts);
+  if (chosen !== String(nodes)) choose(nodes);
+  chosen = String(nodes);
 }
 
 function roleOf(range, replica) {
-  if (replica.node === range.leader) {
-    return range.availability === "served" ? "leader" : "last known leader";
-  }
-  if (replica.learner) return "copying";
-  return replica.down_seconds ? "away" : "follower";
+  // The roles are from the range's last report, and a range without a leader sends none.
+  const state = range.homes[replica.node]?.state;
+  if (["silent", "lost", "removed"].includes(state)) return state;
+  const isServed = range.availability === "served";
+  if (replica.node === range.leader) return isServed ? "leader" : "last known leader";
+  if (replica.down_seconds) return "away";
+  if (replica.learner) return isServed ? "copying" : "last known to be copying";
+  return isServed ? "follower" : "last known follower";
 }
 
 function describe(range, replica) {
@@ -31,7 +42,7 @@ async function find(key) {
       found.length ? found : Promise.reject(new Error("no range is known to hold that key")),
   );
   const range = await fetchJSON(`api/ranges/${id}`);
-  show(
+  return [
     [
       make(
         "dl",
@@ -48,11 +59,27 @@ async function find(key) {
       make("p.quiet", range.reasons.map(reason => `${sentence(reason.text)}.`).join(" ")),
     ],
     range.replicas.map(replica => replica.node),
-  );
+  ];
+}
+
+// pollSearch looks the key up again, so that an old answer does not stay on the page.
+export async function pollSearch() {
+  const key = sought;
+  if (key === undefined) return;
+  const answer = await find(key).catch(failure => [
+    [make("p", `Nothing is known of that key now: ${failure.message}.`)],
+  ]);
+  if (key === sought) show(...answer);
 }
 
 byID("search").onsubmit = event => {
   event.preventDefault();
-  find(box.value).catch(failure => show([make("p", `${sentence(failure.message)}.`)]));
+  sought = box.value;
+  chosen = "";
+  pollSearch();
 };
-box.oninput = () => box.value || show([]);
+box.oninput = () => {
+  if (box.value) return;
+  sought = undefined;
+  show([]);
+};

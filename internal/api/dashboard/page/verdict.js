@@ -70,14 +70,21 @@ function details({ summary, survives, census, zones = [] }) {
   return sentences.join(" ");
 }
 
+// Frontends time only the requests that they answer, so they cannot know the waits of an outage.
+function slowestWait({ slowest_ms, quiet_ms }) {
+  if (slowest_ms != null) return millis(slowest_ms);
+  return quiet_ms ? `unknown: no answer for ${span(quiet_ms / 1000)}` : "unknown";
+}
+
 export function drawVerdict(overview, { moments }, scene) {
   const headline = sentence(overview.verdict) + (overview.leader && `: ${survivable(overview)}`);
   say(tones[overview.verdict], headline, details(overview), overview.warnings ?? []);
   setZones(overview.zones);
-  const now = moments.at(-1) ?? { timestamps_per_s: 0, slowest_ms: 0 };
+  const now = moments.at(-1) ?? {};
+  const isRateKnown = moments.length > 0 && overview.timestamps !== "unknown";
   const figures = {
-    "timestamps/s": short(now.timestamps_per_s),
-    "slowest wait": millis(now.slowest_ms),
+    "timestamps/s": isRateKnown ? short(now.timestamps_per_s) : "unknown",
+    "slowest wait in a frontend": slowestWait(now),
     leader: overview.leader || (overview.timestamps === "unknown" ? "unknown" : "none"),
   };
   const { census } = overview;
