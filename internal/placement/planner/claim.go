@@ -4,6 +4,27 @@ package planner
 type claim struct {
 	bytes int64
 	nodes []*node
+	// replicas is how many pieces the bytes come in. Only shortfallOfWhole needs it.
+	replicas int64
+}
+
+// shortfallOfWhole is how many more bytes of room would make sure that the claims fit, although a
+// replica, of up to largestBytes, cannot be divided among nodes. Bin packing is NP-hard, so it
+// takes the better of two sufficient conditions:
+//   - The bytes fit even if every node but the last leaves room for almost a replica unused.
+//   - The replicas fit even if all are as large as the largest.
+func shortfallOfWhole(claims []claim, roomOf func(*node) int64, largestBytes int64) int64 {
+	sureRoom := func(n *node) int64 { return max(roomOf(n)-largestBytes, 0) }
+	lacking := shortfall(claims, sureRoom) - largestBytes
+	if lacking <= 0 || largestBytes == 0 {
+		return max(lacking, 0)
+	}
+	padded := make([]claim, len(claims))
+	for i, c := range claims {
+		padded[i] = claim{bytes: c.replicas * largestBytes, nodes: c.nodes}
+	}
+	wholeRoom := func(n *node) int64 { return roomOf(n) / largestBytes * largestBytes }
+	return min(lacking, shortfall(padded, wholeRoom))
 }
 
 // shortfall is how many bytes of some claims find no room, if the nodes are shared out among them

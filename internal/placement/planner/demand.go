@@ -19,6 +19,7 @@ type demand struct {
 	demandKind
 	// bytes counts one replica of each of the ranges, and largestBytes is that of the largest.
 	bytes, largestBytes int64
+	ranges              int64
 }
 
 // A demandKind is all that the ranges of one demand have in common.
@@ -56,6 +57,7 @@ func (t *demandTable) add(kind demandKind, bytes int64) {
 		t.byKind[kind] = d
 		t.all = append(t.all, d)
 	}
+	d.ranges++
 	d.bytes += bytes
 	d.largestBytes = max(d.largestBytes, bytes)
 }
@@ -228,7 +230,9 @@ func (p *Planner) targetsOf(d *demand, leaving []rangemap.NodeID) []*node {
 }
 
 func (d *demand) claimOn(targets []*node) claim {
-	return claim{bytes: d.bytes * int64(d.replicas), nodes: targets}
+	return claim{
+		bytes: d.bytes * int64(d.replicas), replicas: d.ranges * int64(d.replicas), nodes: targets,
+	}
 }
 
 // checkFits returns an error if the targets could not meet a demand even if it were the only one.

@@ -74,7 +74,9 @@ func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
 		return int64(max(roomyDisk-p.fullness(n), 0) * float64(n.Stats.CapacityBytes))
 	}
 	var before, after []claim
+	var largestBytes int64
 	for _, d := range p.demandsWithout(leaving) {
+		largestBytes = max(largestBytes, d.largestBytes)
 		others := p.targetsOf(d, leaving)
 		err := d.checkFits(others, free)
 		after = append(after, d.claimOn(others))
@@ -96,6 +98,12 @@ func (p *Planner) checkRoomWithout(leaving []rangemap.NodeID) error {
 	if lacking := shortfall(after, free); lacking > shortfall(before, free) {
 		return refused("the nodes that may take the replicas which must move "+
 			"lack room for %.3g GB: add nodes first", float64(lacking)/gigabyte)
+	}
+	lacking := shortfallOfWhole(after, free, largestBytes)
+	if lacking > 0 && lacking > shortfallOfWhole(before, free, largestBytes) {
+		return refused("the replicas which must move would only just fit, and the last might "+
+			"find no node with room for all of it: add a node, or %.3g GB of room, first",
+			float64(lacking)/gigabyte)
 	}
 	return p.checkPlacesWithout(leaving)
 }

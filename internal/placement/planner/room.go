@@ -107,7 +107,7 @@ func (p *Planner) checkSharedRoom(next ruleSet) error {
 		for _, r := range rules {
 			bytes := p.bytesUnder(r, rules)
 			for _, q := range p.quotasOf(r) {
-				claims = append(claims, claim{bytes * int64(q.replicas), q.nodes})
+				claims = append(claims, claim{bytes: bytes * int64(q.replicas), nodes: q.nodes})
 			}
 		}
 		return shortfall(claims, usableBytes)

@@ -60,6 +60,18 @@ func TestADrainChargesSharedRoomOnce(t *testing.T) {
 	w.expectDrainRefused(t, 1, "lack room for 0.65 GB")
 }
 
+// Node 1 has four ranges of 500 MB. Three spares of 1 GB have room for 2.55 GB together, but
+// for only one range each.
+func TestADrainIsAcceptedOnlyIfWholeRangesFit(t *testing.T) {
+	w := play(t, 1, "cluster --nodes 3 --racks 3 --ranges 4 --range-mb 500 --load 0 --uneven 0")
+	w.then(t, "set --paused\nadd --nodes 3 --new-racks 3 --disk-gb 1\nrun 1m")
+	w.expectDrainRefused(t, 1, "only just fit")
+	w.then(t, "add --new-racks 1 --disk-gb 1\nrun 1m\ndrain --node 1\nset\nrun 10m")
+	if n := w.nodes[0]; n.State == rangemap.Serving || n.replicas > 0 {
+		t.Errorf("with a fourth spare, node 1 is %v with %d replicas", n.State, n.replicas)
+	}
+}
+
 func TestRulesMustFitTogether(t *testing.T) {
 	const racks = "--require rack=r4 --require rack=r5 --require rack=r6"
 	w := play(t, 1, withSmallSpares)
