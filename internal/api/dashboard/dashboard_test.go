@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -174,5 +175,27 @@ func TestThePageMayLoadOnlyItsOwnFiles(t *testing.T) {
 	if !strings.Contains(page.Body.String(), "<title>Meridian") ||
 		!strings.Contains(page.Header().Get("Content-Security-Policy"), "default-src 'self'") {
 		t.Errorf("%d %v\n%s", page.Code, page.Header(), page.Body)
+	}
+}
+
+func TestMutantsOfWhatIsUnknown(t *testing.T) {
+	const history = "internal/api/dashboard/history.go"
+	for name, m := range map[string]mutant.Mutant{
+		"the end of an outage": {
+			File: history, Old: "quiet < time.Second && ", New: "", Says: "at 54 s",
+		},
+		"the heat without a leader": {
+			File: history, Old: "Heat{FirstKeys: h.heat.FirstKeys}", New: "h.heat",
+			Says: "the columns are",
+		},
+		"a range that is not served": {
+			File: "internal/api/dashboard/heat.go", Old: "isServed && r.Fresh", New: "r.Fresh",
+			Says: "the unknown rows",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.CaughtBy(t, "./internal/api/dashboard", "TestTheWaitIs|TestTheHeat|TestHeatLeaves")
+		})
 	}
 }

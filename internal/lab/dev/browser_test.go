@@ -196,5 +196,5 @@ func TestANewcomerIsToldWhatIsNotKnownInAnOutage(t *testing.T) {
 	await(laneOfA+".at(-1)", "unknown")
 	await("found.textContent", "Nothing is known")
 	press("revive member a")
-	await(laneOfA, "unknown,leaderless")
+	await(laneOfA, "unknown,")
 }

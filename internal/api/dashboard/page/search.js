@@ -52,7 +52,10 @@ async function find(key) {
           "up to": make("code", range.end || "(end)"),
           availability: range.availability,
           size: bytes(range.bytes),
-          "keys/s": short(range.load.read_keys + range.load.write_keys),
+          "keys/s":
+            range.availability === "served"
+              ? short(range.load.read_keys + range.load.write_keys)
+              : "unknown",
           ...Object.fromEntries(range.replicas.map(replica => describe(range, replica))),
         }),
       ),
