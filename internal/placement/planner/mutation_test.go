@@ -180,6 +180,8 @@ func TestRemovedRespectForOrdersIsCaught(t *testing.T) {
 		{"a request", "leaver.go", " || p.namedLeaver(r) == m.From", "",
 			"TestACopyStandsInForARepair", "against a request"},
 		{"counts", "held.go", " breaches: p.breaches,", "", "TestRandomOrders/400", "miscounted"},
+		{"whole ranges", "drain.go", "shortfallOfWhole(after, free, largestBytes)", "int64(0)",
+			"TestADrainIsAcceptedOnlyIfWhole", "no refusal"},
 		{"a drain", "assess.go", "case n.State == rangemap.Draining:", "case false:",
 			"TestRandomOrders/581", "not drained"},
 	} {
