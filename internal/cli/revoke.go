@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,9 +41,9 @@ func (certRevokeCmd) Help() string {
 then on. This cannot be undone. If one of your own processes still uses the certificate, first keep
 a copy of its tls.crt and issue the process a new one. Then revoke the copy.
 
-A gateway that hears only the thief stops believing it 5 minutes after the last member or storage
-node has confirmed the revocation. The command says when that is, or which of them it still lacks.
-Repeating it is harmless.
+A gateway that hears only the thief stops believing it 5 minutes after the last server has
+confirmed the revocation. The command says when that is, or which of them it still lacks. Repeating
+it is harmless.
 
     meridian cert revoke certs/gw7 --addr 10.0.0.1:2379 --certs certs/ann
     meridian cert revoke --serial 5f3a09c1d27be48690aa --addr 10.0.0.1:2379 --certs certs/ann
@@ -115,7 +116,7 @@ func (c *certRevokeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	transport := port.Dialer{Machine: m, Identity: own}.HTTP()
 	ask := func(addrs []string) []string {
-		return revocation.Unconfirmed(ctx, transport, revoked, addrs)
+		return c.stillListed(ctx, revocation.Unconfirmed(ctx, transport, revoked, addrs))
 	}
 	result.Unconfirmed, result.InForceAt = c.followSpread(ctx, servers, ask)
 	if err := ctx.Err(); err != nil {
@@ -123,17 +124,27 @@ func (c *certRevokeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	return present(c.operatorFlags, result, func(result revocationResult) {
 		if c.Wait {
-			fmt.Println("It is now in force everywhere.")
+			fmt.Println("It is now in force everywhere, except at a relay that has heard no member.")
 		} else {
 			fmt.Println(describeSpread(result.Unconfirmed, result.InForceAt))
 		}
 	})
 }
 
+// stillListed leaves out the servers that have gone since they were listed, such as a relay that
+// has stopped, or whose own certificate was revoked. Those would never confirm anything.
+func (c *certRevokeCmd) stillListed(ctx context.Context, addrs []string) []string {
+	var listed []string
+	if len(addrs) == 0 || c.api.Get(ctx, admin.EndorsersPath, &listed) != nil {
+		return addrs
+	}
+	return slices.DeleteFunc(addrs, func(addr string) bool { return !slices.Contains(listed, addr) })
+}
+
 // revocationResult is what `cert revoke --json` prints.
 type revocationResult struct {
 	revocation.Record
-	// Unconfirmed has the members and storage nodes that are not known to have the revocation.
+	// Unconfirmed has the servers that are not known to have the revocation.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 	// InForceAt is left out while there are any.
 	InForceAt time.Time `json:"in_force_at,omitzero"`
@@ -176,8 +187,9 @@ func describeSpread(unconfirmed []string, inForceAt time.Time) string {
 			"upgrade or reconnect each, or remove it and repeat this command.",
 			strings.Join(unconfirmed, ", "))
 	}
-	return fmt.Sprintf("Every member and storage node has confirmed it. From %s it is in force "+
-		"everywhere, also at gateways that hear only the thief.",
+	return fmt.Sprintf("Every member and storage node has confirmed it, and so has every "+
+		"relay that the leader lists. From %s it is in force everywhere, also at gateways that "+
+		"hear only the thief.",
 		inForceAt.UTC().Format(time.RFC3339))
 }
 

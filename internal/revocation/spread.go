@@ -2,8 +2,8 @@ package revocation
 
 // A gateway that hears only a thief believes it for as long as some honest server endorses it, and
 // a server does that until it has heard of the revocation. So a revocation is in force everywhere
-// only revoked.WordLifetime after the last member or storage node has confirmed it. This file lets
-// `meridian cert revoke` find that moment.
+// only revoked.WordLifetime after the last member or storage node has confirmed it. A relay endorses
+// nobody, but serves a thief until it has heard. This file lets `meridian cert revoke` ask them all.
 
 import (
 	"context"
@@ -48,8 +48,8 @@ func (l *List) serveConfirmed(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Unconfirmed asks the members and storage nodes at addrs about a revocation. It returns those that
-// have not confirmed it, or do not answer.
+// Unconfirmed asks the servers at addrs about a revocation. It returns those that have not
+// confirmed it, or do not answer.
 func Unconfirmed(
 	ctx context.Context, transport http.RoundTripper, entry trust.Revocation, addrs []string,
 ) []string {

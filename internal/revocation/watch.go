@@ -67,7 +67,9 @@ func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, node
 }
 
 // HandleCount answers polls at a relay. They tell a gateway when to use the relay's tunnel.
+// It also says which revocations the relay has confirmed.
 func (l *List) HandleCount(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+confirmedPath, l.serveConfirmed)
 	count := func() string { return strconv.FormatInt(l.obeyed.Load(), 10) }
 	mux.HandleFunc("GET "+revoked.CountPath, func(w http.ResponseWriter, r *http.Request) {
 		l.hold(r, count)

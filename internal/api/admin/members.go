@@ -80,8 +80,8 @@ type Revoke struct {
 	Name   string     `json:"name,omitempty"`
 }
 
-// EndorsersPath lists the addresses of the members and storage nodes. Any of them would endorse a
-// revoked member until it has heard of the revocation.
+// EndorsersPath lists the addresses of the members, storage nodes and running relays. Any of them
+// would endorse or serve a thief until it has heard of the revocation.
 const EndorsersPath = "/api/revoked/endorsers"
 
 // Revocation checks the request, and returns what it revokes.

@@ -119,6 +119,9 @@ func (s *Server) endorsers(r *http.Request) (any, error) {
 		return nil, err
 	}
 	addrs := slices.Concat(s.member.Addrs(), registry.NodeAddrs(s.member.State().Records))
+	for _, frontend := range s.member.Frontend().Frontends() {
+		addrs = append(addrs, frontend.Addr)
+	}
 	slices.Sort(addrs)
 	return slices.Compact(addrs), term.Confirm(r.Context())
 }

@@ -202,3 +202,40 @@ func TestRevokeSaysWhenItIsInForceEverywhere(t *testing.T) {
 		t.Errorf("only %v deny a revocation that was never made", left)
 	}
 }
+
+func TestRevokeAsksTheRelaysThatRun(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	relay := c.Relays[0]
+	awaitSaid := func(want string, args ...string) {
+		t.Helper()
+		labtest.Await(t, func() error {
+			said, err := certCommand(t, c, append([]string{"revoke", "--yes"}, args...)...)
+			if err == nil && !strings.Contains(said, want) {
+				err = fmt.Errorf("the command says: %s", said)
+			}
+			return err
+		})
+	}
+	const allConfirm = "and so has every relay"
+	robbed := []string{"--role", "gateway", "--name", "robbed"}
+
+	// This stands for a relay that announces itself, but confirms nothing.
+	addr, reservation, err := cluster.ReserveAddr()
+	labtest.Must(t, err)
+	defer reservation.Close()
+	deaf := guest(t, c, trust.Relay, "deaf")
+	for _, member := range c.Members {
+		announceAs(t, deaf, member, addr)
+	}
+	awaitSaid(": "+addr+" did not confirm", robbed...)
+	awaitSaid(allConfirm, "--role", "relay", "--name", "deaf")
+
+	labtest.Await(t, func() error {
+		addrs := []string{relay.Addr}
+		if len(revocation.Unconfirmed(t.Context(), c.Dialer().HTTP(), "gateway/robbed", addrs)) > 0 {
+			return errors.New("the honest relay does not confirm the revocation")
+		}
+		return nil
+	})
+}
