@@ -285,7 +285,6 @@ These come from independent checks and from the fixes' authors, all of them mode
 | After a restore just after `node remove`, every range waited for a dead node that had newly joined. | Seen once. |
 | An unproven leader's `status` ends with "no member leads". | Seen. |
 | At level 1, `admit_client_go` comes back on if this release set it, and 92fad4cc took it away. | Read. |
-| `status` says HEALTHY while a storage node's or relay's log is full, or it refuses its certificate files. | Read. [For members it is fixed](bugs/healthy-with-full-log.md). |
 | A storage node's batch streams charge a running request for about a ninth of its memory. | Read. |
 | An unfinished `range recover --json` says `"gave_up": false`. | Seen. |
 | `reaches` still charges skipped time, which may slow a takeover after an unconfirmed pause. | Read. |
@@ -306,7 +305,7 @@ These come from independent checks by models, on a crowded machine. None has a t
 | PD's `ResetTSOClient` may bypass the guard of `WrapPD`. | Read. |
 | When all three disks of a range filled, all three nodes exited within 4 s. | Seen at 9e8a1226, and not compared with an earlier build. |
 | A repair that meets a bad block keeps a second node down, which stops all ranges that the two share. | Read, at 9e8a1226. |
-| If the majority needs a member whose syncs take 5 to 9 s, timestamps stop, and `status` blames the storage nodes. | Seen, at 65ee0746 too. |
+| If the majority needs a member whose syncs take 5 to 9 s, timestamps stop. | Seen, at 65ee0746 too. `status` [now names that member](bugs/nodes-blamed-for-slow-member.md). |
 | `TestSimulatorRepeatsItself` failed once, for seed 1 with a trace. | Seen on an overloaded machine. 24 more runs of that seed agreed, six of them amid pauses. [The cause is not found](storage-simulator.md#seeds-that-did-not-repeat). |
 | With [five replicas](bugs/five-replicas-stop-at-two-nodes.md), two dead nodes can still stop timestamps: where three zones have three keepers, or where two of four are left and an election leaves the log unproven. The fix's test checks neither. | Read, at 1d426ec0. |
 | A follower that pauses for over 0.2 s during every round trip never renews its support. Two of three that are throttled so could stop timestamps, although they answer. | Read, at 1d426ec0. |

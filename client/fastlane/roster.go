@@ -22,6 +22,14 @@ const (
 	hasZone
 )
 
+// These mark a relay that needs an operator, although it serves. Gateways can ignore them.
+const (
+	// IsLogFailing means that its log is full, or is not being read.
+	IsLogFailing Flags = 1 << 5
+	// IsCertificateRefused means that it keeps its previous certificate, despite new files.
+	IsCertificateRefused Flags = 1 << 6
+)
+
 // IsOverloaded marks a frontend that has had to pace its gateways hard for several seconds.
 const IsOverloaded Flags = 1 << 7
 

@@ -91,6 +91,8 @@ func (h Heartbeat) NodeStats() rangemap.NodeStats {
 		Inherited:           h.Inherited,
 		Advancing:           h.Advancing,
 		DetectsDownReplicas: h.DetectsDownReplicas,
+		LogFailing:          h.Ailments&protocol.LogFailing != 0,
+		CertificateRefused:  h.Ailments&protocol.CertificateRefused != 0,
 	}
 }
 

@@ -189,6 +189,9 @@ func (n *node) stats() pdext.Heartbeat {
 		HighestID:           n.highestID,
 		DetectsDownReplicas: true,
 	}
+	if n.Ailments != nil {
+		h.Ailments = n.Ailments()
+	}
 	// Even an empty list is sent, since a missing one says that the node does not tell.
 	h.Inherited = append([]rangemap.Copy{}, n.inheritedCopies()...)
 	h.Advancing = append([]rangemap.CopyProgress{}, n.copies.advancingCopies(n.now)...)

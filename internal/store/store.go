@@ -25,12 +25,15 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rollkeeper"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/coord"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Config says who and where a storage node is, and what its disk can do.
 type Config struct {
 	Machine  *machine.Machine
 	Identity *trust.Identity
+	// Ailments goes into each heartbeat, and must not wait. It may be nil.
+	Ailments func() protocol.Ailments
 	// Port is not yet being served. Run closes it.
 	Port Port
 	// Addr is the address at which other processes reach Port.

@@ -575,6 +575,11 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## What operators are told
 
+- [dashboard-shows-stale-state](dashboard-shows-stale-state.md): the dashboard showed its last knowledge as the present.
+- [drain-that-barely-fits](drain-that-barely-fits.md): a drain was accepted whose last replicas found no room.
+- [healthy-beside-ailing-server](healthy-beside-ailing-server.md): `status` said HEALTHY beside a relay's or storage node's full log, or refused certificate.
+- [nodes-blamed-for-slow-member](nodes-blamed-for-slow-member.md): `status` blamed the storage nodes for a member's slow syncs.
+- [revoke-skips-relays](revoke-skips-relays.md): `cert revoke --wait` said "in force everywhere", and had asked no relay.
 - [handover-called-lost-majority](handover-called-lost-majority.md): a command that met a planned handover said that the majority was lost.
 - [healthy-beside-cut-gateway](healthy-beside-cut-gateway.md): `status` said HEALTHY while a gateway's calls to one node kept failing.
 - [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.

@@ -13,8 +13,8 @@ It did so too beside a member whose certificate files were unusable, which would
 lost lines, or has been blocked for the 5 s after which an action is refused. An idle member writes nothing that would end the warning. So while lines are
 being lost, each request for the status tries one more. Waiting for that line was rejected, since every command asks for the status first.
 
-**Cost.** Those tries count in `meridian_log_lines_dropped_total`. A full log is noticed only once a line has failed. Storage nodes and relays report neither
-fault, which would take new fields in their protocols.
+**Cost.** Those tries count in `meridian_log_lines_dropped_total`. A full log is noticed only once a line has failed. Storage nodes and relays
+[came later](healthy-beside-ailing-server.md).
 
 **Test.** `TestStatusWarnsWhileAMembersLogTakesNoLines` and `TestStatusWarnsWhileAMemberRefusesItsCertificateFiles` on real processes.
 `TestAFullLogIsFailingUntilItHasRoomThoughNothingElseIsLogged` and `TestALogIsFailingWhileAWriteIsBlocked` in `internal/logqueue`.

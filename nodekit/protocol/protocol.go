@@ -164,7 +164,18 @@ type Node struct {
 	// DetectsDownReplicas means that the node reports a dead replica within seconds, even in a
 	// range that is idle.
 	DetectsDownReplicas bool
+	Ailments            Ailments
 }
+
+// Ailments is a set of faults that need an operator, although the process goes on serving.
+type Ailments uint8
+
+const (
+	// LogFailing means that its log is full, or is not being read.
+	LogFailing Ailments = 1 << iota
+	// CertificateRefused means that it keeps its previous certificate, despite new files.
+	CertificateRefused
+)
 
 // NoTimestamp is below every timestamp that an oracle gives.
 const NoTimestamp = 1
@@ -176,18 +187,19 @@ func setNode(stats *pdpb.StoreStats, n Node) {
 		detectsDown = 1
 	}
 	stats.XXX_unrecognized = tuple.Field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
-		n.HighestTimestamp, n.HighestID, detectsDown, n.Collected)
+		n.HighestTimestamp, n.HighestID, detectsDown, n.Collected, uint64(n.Ailments))
 }
 
 // nodeOf returns a heartbeat's extras, which are zero if it has none.
 func nodeOf(stats *pdpb.StoreStats) (n Node) {
-	var latency, detectsDown uint64
+	var latency, detectsDown, ailments uint64
 	if stats != nil {
 		tuple.Read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS,
-			&n.HighestTimestamp, &n.HighestID, &detectsDown, &n.Collected)
+			&n.HighestTimestamp, &n.HighestID, &detectsDown, &n.Collected, &ailments)
 	}
 	n.Latency = time.Duration(latency)
 	n.DetectsDownReplicas = detectsDown != 0
+	n.Ailments = Ailments(ailments)
 	return n
 }
 

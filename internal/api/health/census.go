@@ -86,6 +86,9 @@ type Census struct {
 	// ExpiringNodes and ExpiringRelays are those whose certificates need to be renewed.
 	ExpiringNodes  map[rangemap.NodeID]trust.Expiry `json:"expiring_nodes,omitempty"`
 	ExpiringRelays map[string]trust.Expiry          `json:"expiring_relays,omitempty"`
+	// These have said that their logs take no lines, or that they refuse their certificate files.
+	LogFailing         Servers `json:"log_failing,omitzero"`
+	CertificateRefused Servers `json:"certificate_refused,omitzero"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -181,6 +184,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.DeletionsHeld = leader.HoldsDeletions()
 	c.RefusedGateway = leader.RefusedGateway()
 	c.Waits = nodeWaits(nodes)
+	c.noteRelayAilments(ch.member.Frontend().Frontends())
 	c.Apart = nodes.Apart()
 	c.Unreachable = ch.addresses.unreachable()
 	c.HeardMillis = ch.addresses.heardMillis(s.at, records, nodes)
@@ -256,6 +260,9 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 	c.nodes = append(c.nodes, n.ID)
 	c.CapacityBytes += n.Stats.CapacityBytes
 	c.UsedBytes += n.Stats.UsedBytes
+	if n.Fresh && !availability.IsAway(state) {
+		c.noteNodeAilments(n)
+	}
 	if state != availability.Up {
 		c.Ailing[state] = append(c.Ailing[state], n.ID)
 	}

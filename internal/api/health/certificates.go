@@ -177,14 +177,3 @@ func certificatesExpiring(o *Overview, now time.Time) string {
 	}
 	return text
 }
-
-func certificatesRefused(o *Overview, _ time.Time) string {
-	var texts []string
-	for _, m := range o.Members {
-		if m.Status != nil && m.Status.CertificateRefused != "" {
-			texts = append(texts, fmt.Sprintf("member %s keeps its previous certificate: %s",
-				m.Name, m.Status.CertificateRefused))
-		}
-	}
-	return strings.Join(texts, "; ")
-}

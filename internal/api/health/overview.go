@@ -268,6 +268,8 @@ func (o *Overview) summary() string {
 	const allServed = "timestamps and all keys are served"
 	c := o.Census
 	switch {
+	case o.Timestamps == availability.Unavailable && o.Leader != "" && o.slowDisksNeeded() != "":
+		return "timestamps wait for a member's disk; waiting loses no stored data"
 	case o.Timestamps == availability.Unavailable && o.Leader != "":
 		return "timestamps wait for the storage nodes; waiting loses no stored data"
 	case o.Timestamps == availability.Unknown && o.Leader != "":

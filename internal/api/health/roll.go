@@ -38,6 +38,9 @@ func horizonReached(timestamps availability.Availability, text string) check {
 		if o.horizon() != leadership.AtHorizon || o.Timestamps != timestamps || o.isOutdated() {
 			return ""
 		}
+		if slow := o.slowDisksNeeded(); slow != "" {
+			return "this leader's timestamps have stopped, since its roll is not renewed; " + slow
+		}
 		if o.leaderStatus().Unproven != nil {
 			return text + "; the members have restarted or lost touch, so over half of its " +
 				"keepers must first vouch for their log, which can take 40 s if clocks disagree " +
@@ -51,8 +54,40 @@ func inReserve(o *Overview, _ time.Time) string {
 	if o.horizon() != leadership.InReserve {
 		return ""
 	}
-	return "too few storage nodes have stored the latest roll, so the time in timestamps stands " +
-		"still, and they stop if any member fails or the reserve ends"
+	const effect = ", so the time in timestamps stands still, " +
+		"and they stop if any member fails or the reserve ends"
+	if slow := o.slowDisksNeeded(); slow != "" {
+		return "the roll is not renewed" + effect + "; " + slow
+	}
+	return "too few storage nodes have stored the latest roll" + effect
+}
+
+// slowDisksNeeded names the members with slow disks, if no majority can do without them. A renewal
+// of the roll must be committed, so it is then late however well the storage nodes work.
+func (o *Overview) slowDisksNeeded() string {
+	var slow []string
+	for _, m := range o.Members {
+		if !m.Learner && hasSlowDisk(m, time.Time{}) {
+			slow = append(slow, m.Name)
+		}
+	}
+	if have, need := o.votes(); have >= need && !slices.Contains(slow, o.Leader) {
+		return ""
+	}
+	return about("member", slow, "that takes writes to the disk of %s, which fail or are slow")
+}
+
+func hasSlowDisk(m Member, _ time.Time) bool {
+	return m.Status != nil && m.Status.Sick && !m.Status.Stopping && !m.Status.Uncallable
+}
+
+// lateRollRemedy begins with the members, if they may be at fault.
+func lateRollRemedy(o *Overview) string {
+	if o.slowDisksNeeded() != "" {
+		return "mend or relieve that disk, and start any member that is down; " +
+			"look at the storage nodes only if this warning outlasts that"
+	}
+	return rollRemedy
 }
 
 func (o *Overview) isOutdated() bool {

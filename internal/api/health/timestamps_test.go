@@ -1,6 +1,8 @@
 package health
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
@@ -57,6 +59,29 @@ func TestTimestampsAreJudgedOnlyByEvidence(t *testing.T) {
 	}
 }
 
+func TestStorageNodesAreNotBlamedForAMembersSlowDisk(t *testing.T) {
+	for _, horizon := range []leadership.HorizonState{leadership.AtHorizon, leadership.InReserve} {
+		for down, isNeeded := range []bool{false, false, true} {
+			o := healthyOverview()
+			o.Members[0].Status.Horizon = horizon
+			o.gotTimestamp = horizon == leadership.InReserve
+			o.Members[1].Status.Sick = true
+			for i := range down {
+				o.Members[2+i].Status = nil
+				o.Members[2+i].stopped = true
+			}
+			o.findLeader()
+			o.evaluate(today)
+			first := o.Warnings[0]
+			said := strings.Join([]string{o.Summary, first.Text, first.Remedy}, "; ")
+			blamesNodes := regexp.MustCompile("(few|start the|for the) storage").MatchString(said)
+			if strings.Contains(first.Text, "member b") != isNeeded || blamesNodes == isNeeded {
+				t.Errorf("with %d of five members down, it says: %s", down, said)
+			}
+		}
+	}
+}
+
 func TestARecoveredLeaderIsBelievedWhateverItsTerm(t *testing.T) {
 	o := healthyOverview()
 	recovered := o.Members[3].Status
@@ -80,6 +105,10 @@ func TestMutantsOfTheVerdictOnTimestamps(t *testing.T) {
 			File: file, Old: "case o.gotTimestamp:", New: "case o.expectsTimestamps():",
 			Says: "grants nothing",
 		},
+		"a member's slow disk": {
+			File: "internal/api/health/roll.go",
+			Old:  "!m.Learner && hasSlowDisk(m, time.Time{})", New: "false", Says: "of five members",
+		},
 		"the generation": {
 			File: "internal/api/health/overview.go",
 			Old:  "leader.fence().Before(m.Status.fence())", New: "leader.Term < m.Status.Term",
@@ -88,7 +117,8 @@ func TestMutantsOfTheVerdictOnTimestamps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m.CaughtBy(t, "./internal/api/health", "TestTimestampsAreJudged|TestARecoveredLeader")
+			m.CaughtBy(t, "./internal/api/health",
+				"TestTimestampsAreJudged|TestARecoveredLeader|TestStorageNodesAreNotBlamed")
 		})
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/frontend"
 	"github.com/ledgerline/meridian/internal/workgate"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // relayHold is how long a relay keeps a request while no member leads. It is just under a stock
@@ -88,6 +89,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		Seeds:     c.Addr,
 		XDPDevice: c.XDP,
 		Hold:      relayHold,
+		Ailments:  asRosterFlags(program.WatchAilments(ctx, id)),
 	})
 	if err != nil {
 		return err
@@ -137,4 +139,17 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	d.Leave()
 	relay.Leave()
 	return p.Close()
+}
+
+func asRosterFlags(ailments func() protocol.Ailments) func() fastlane.Flags {
+	return func() (flags fastlane.Flags) {
+		found := ailments()
+		if found&protocol.LogFailing != 0 {
+			flags |= fastlane.IsLogFailing
+		}
+		if found&protocol.CertificateRefused != 0 {
+			flags |= fastlane.IsCertificateRefused
+		}
+		return flags
+	}
 }

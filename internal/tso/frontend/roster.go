@@ -28,6 +28,8 @@ const (
 	// A loop that has not polled since its last check has its links checked only once in
 	// idleCheckTurns announcements.
 	idleCheckTurns = 8
+	// relayFlags are those that a relay may claim.
+	relayFlags = fastlane.IsOverloaded | fastlane.IsLogFailing | fastlane.IsCertificateRefused
 )
 
 // roster is the list of frontends that gateways choose from. A member compiles it from the
@@ -166,7 +168,7 @@ func (r *roster) compile(self fastlane.Frontend, members []string, now time.Dura
 			delete(r.heard, addr)
 		} else if addr != self.Addr {
 			if !slices.Contains(members, addr) {
-				a.Flags &= fastlane.IsOverloaded // Only the log says who is a member.
+				a.Flags &= relayFlags // Only the log says who is a member.
 			}
 			frontends = append(frontends, a.Frontend)
 		}
@@ -239,6 +241,9 @@ func (fe *Frontend) announce(ctx context.Context) {
 		self.Loops = uint8(neighbours.review(self, fe.roster.listed(), fe.waitedForCores))
 		fe.steering.Limit(int(self.Loops))
 		fe.steering.Review(float64(self.Messages)*fe.cost.PerMessage().Seconds(), isBusy(self))
+		if fe.config.Ailments != nil {
+			self.Flags |= fe.config.Ailments()
+		}
 		members := fe.members()
 		if member := fe.config.Member; member != nil {
 			self.Flags |= fastlane.IsMember

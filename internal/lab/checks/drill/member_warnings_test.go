@@ -101,3 +101,41 @@ func TestADeletedDirectoryIsNotBlamedOnTheDisk(t *testing.T) {
 	labtest.Must(t, member.Start())
 	labtest.Await(t, func() error { return c.Current(t.Context(), member) })
 }
+
+func TestStatusWarnsWhileARelayOrANodeRefusesItsCertificateFiles(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1, Stores: 3})
+	for i, n := range []*cluster.Node{c.Relays[0], c.Stores[0]} {
+		name := []string{"relay " + n.Addr, "node "}[i]
+		path := filepath.Join(n.Flag("--certs"), trust.KeyFile)
+		key, err := os.ReadFile(path)
+		labtest.Must(t, err)
+		labtest.Must(t, os.WriteFile(path, key[:len(key)/2], 0o600))
+		labtest.Await(t, func() error {
+			text := awaitWarning(t, c, "certificate-refused", true).Text
+			if !strings.Contains(text, name) {
+				return fmt.Errorf("the warning is %q", text)
+			}
+			return nil
+		})
+		labtest.Must(t, os.WriteFile(path, key, 0o600))
+		awaitWarning(t, c, "certificate-refused", false)
+	}
+}
+
+func TestStatusWarnsWhileARelaysOrANodesLogTakesNoLines(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Members: 1, Relays: 1, Stores: 1})
+	for _, n := range slices.Concat(c.Relays, c.Stores) {
+		logToPipe(t, n)
+		fillLog(t, n)
+	}
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	labtest.Await(t, func() error {
+		text := awaitWarning(t, c, "log-failing", true).Text
+		if !strings.Contains(text, "relay "+c.Relays[0].Addr) || !strings.Contains(text, "node ") {
+			return fmt.Errorf("the warning is %q", text)
+		}
+		return nil
+	})
+}
