@@ -124,7 +124,7 @@ func (c *certRevokeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	return present(c.operatorFlags, result, func(result revocationResult) {
 		if c.Wait {
-			fmt.Println("It is now in force everywhere, except at a relay that has heard no member.")
+			fmt.Println("It is now in force everywhere, except at a relay that hears no member.")
 		} else {
 			fmt.Println(describeSpread(result.Unconfirmed, result.InForceAt))
 		}
@@ -138,7 +138,8 @@ func (c *certRevokeCmd) stillListed(ctx context.Context, addrs []string) []strin
 	if len(addrs) == 0 || c.api.Get(ctx, admin.EndorsersPath, &listed) != nil {
 		return addrs
 	}
-	return slices.DeleteFunc(addrs, func(addr string) bool { return !slices.Contains(listed, addr) })
+	hasGone := func(addr string) bool { return !slices.Contains(listed, addr) }
+	return slices.DeleteFunc(addrs, hasGone)
 }
 
 // revocationResult is what `cert revoke --json` prints.

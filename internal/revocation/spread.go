@@ -2,8 +2,8 @@ package revocation
 
 // A gateway that hears only a thief believes it for as long as some honest server endorses it, and
 // a server does that until it has heard of the revocation. So a revocation is in force everywhere
-// only revoked.WordLifetime after the last member or storage node has confirmed it. A relay endorses
-// nobody, but serves a thief until it has heard. This file lets `meridian cert revoke` ask them all.
+// only revoked.WordLifetime after the last member or storage node has confirmed it. A relay
+// endorses nobody, but serves a thief until it has heard. `meridian cert revoke` asks them all.
 
 import (
 	"context"

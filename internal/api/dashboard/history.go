@@ -28,8 +28,8 @@ type Moment struct {
 	// SlowestMs is the longest that any frontend held a request which it answered. It is nil if
 	// QuietMs is a second or more: a gateway may have asked again and again all that time.
 	SlowestMs *float64 `json:"slowest_ms"`
-	// QuietMs is the longest stretch that reaches into this second, and in which the member heard of
-	// no answer. It cannot tell an outage from a time when nobody asked.
+	// QuietMs is the longest stretch that reaches into this second, and in which the member heard
+	// of no answer. It cannot tell an outage from a time when nobody asked.
 	QuietMs float64  `json:"quiet_ms"`
 	Leader  string   `json:"leader"`
 	Up      []string `json:"up"`
@@ -67,7 +67,7 @@ type Sources struct {
 	Status    func() leadership.Status
 	Frontends func() []fastlane.Frontend
 	// Inspect and Sweep fail unless this member leads. Sweep visits every range, and holds the
-	// range map's lock only briefly at a time. isServed is false unless clients seem able to use it.
+	// range map's lock only briefly at a time. isServed says that clients seem able to use it.
 	Inspect func(context.Context, Look) error
 	Sweep   func(ctx context.Context, visit func(r *rangemap.Range, isServed bool) bool) error
 	// AskLeader returns the Digest of the leader's History.

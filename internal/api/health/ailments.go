@@ -22,7 +22,9 @@ type Servers struct {
 // describe returns "" if there are no servers, and no members either.
 func (s Servers) describe(members []string, format string) string {
 	lists := slices.DeleteFunc([]string{
-		about("member", members, "%s"), about("relay", s.Relays, "%s"), about("node", s.Nodes, "%s"),
+		about("member", members, "%s"),
+		about("relay", s.Relays, "%s"),
+		about("node", s.Nodes, "%s"),
 	}, func(list string) bool { return list == "" })
 	if len(lists) == 0 {
 		return ""
@@ -74,7 +76,7 @@ func certificatesRefused(o *Overview, _ time.Time) string {
 		}
 	}
 	if o.Census != nil {
-		const format = "the new certificate files of %s are refused, for a reason that is logged there"
+		const format = "the new certificate files of %s are refused, and the log there says why"
 		if text := o.Census.CertificateRefused.describe(nil, format); text != "" {
 			texts = append(texts, text)
 		}

@@ -107,7 +107,8 @@ func TestMutantsOfTheVerdictOnTimestamps(t *testing.T) {
 		},
 		"a member's slow disk": {
 			File: "internal/api/health/roll.go",
-			Old:  "!m.Learner && hasSlowDisk(m, time.Time{})", New: "false", Says: "of five members",
+			Old:  "!m.Learner && hasSlowDisk(m, time.Time{})", New: "false",
+			Says: "of five members",
 		},
 		"the generation": {
 			File: "internal/api/health/overview.go",

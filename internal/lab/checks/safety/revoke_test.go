@@ -233,7 +233,8 @@ func TestRevokeAsksTheRelaysThatRun(t *testing.T) {
 
 	labtest.Await(t, func() error {
 		addrs := []string{relay.Addr}
-		if len(revocation.Unconfirmed(t.Context(), c.Dialer().HTTP(), "gateway/robbed", addrs)) > 0 {
+		left := revocation.Unconfirmed(t.Context(), c.Dialer().HTTP(), "gateway/robbed", addrs)
+		if len(left) > 0 {
 			return errors.New("the honest relay does not confirm the revocation")
 		}
 		return nil
