@@ -1528,6 +1528,7 @@ Every test that is gone is named above. It did not run `check`, and only skimmed
 |---|---|
 | Scenes in simulated time | As strict, with the limits below. A skip fails the scene, a panic in any process ends it, and so does a call that is not simulated. Each of P1 to P9 keeps a real scene. |
 | `late-time-is-followed` | **It checked less, and is mended.** It had no control run. With `ageOfReading` returning 0, its scene passed. The new control run fails then. |
+| `TestASeedReplaysExactlyUntilGarbageIsCollected` | **It checks less, and the old test was right,** so this is no replacement as strict. It hides no fault of the product. But most scenes collect garbage, so nothing now checks that they repeat, and one can fail by chance. The old test should return with the fix. |
 | `uncounted-leader-grants`, and the limits of late proofs | As strict. The first has a control run. The limits only refuse more. |
 | Kept seeds and shared builds | As strict. A kept seed must fail with the expected words, or the search runs. A mutant that a shared build lacked would pass, and so fail its test. |
 | The three tests of witnesses at level 1 | **They check less.** No scene takes those steps at level 2 or 3, where the restore is refused. The two with a drained node were tried, and still catch their bugs. |
@@ -1540,7 +1541,7 @@ Every test that is gone is named above. It did not run `check`, and only skimmed
 The simulation has these limits:
 
 - **CI runs a moved scene's mutants on real processes, and the scene itself only in simulated time.** So it shows neither that the simulated scene would catch the mutant, nor that the real one passes without it. The mutant must still fail with its own words. `make real` shows the second.
-- A scene gets 600 processor seconds, and its files are real. Otherwise we found one way to the real clock: `isOlderThanBoot` compares a file's real date with simulated time. Only a marker of 0.1.0 gets there, and no scene has one.
+- A scene gets 600 processor seconds, and its files are real. Apart from collections, we found one way to the real clock: `isOlderThanBoot` compares a file's real date with simulated time. Only a marker of 0.1.0 gets there, and no scene has one.
 
 These changes were not named above:
 
