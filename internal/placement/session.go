@@ -156,7 +156,6 @@ func (s *Session) Next() (Message, error) {
 // has caught up, which it never would if a flood were absorbed faster than it can pull.
 func (l *Leader) absorbReports() {
 	const (
-		burst            = time.Millisecond
 		restInFlood      = 3 * time.Millisecond
 		restForFollowers = 20 * time.Millisecond
 		usualRest        = time.Millisecond

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -44,7 +45,7 @@ func (c Class) String() string {
 
 const (
 	// RetryAfter is how long a caller that was refused should stay away.
-	RetryAfter = time.Second
+	RetryAfter = fastlane.RetryAfter
 	// One identity's waiting work in one class may take maxOwnBacklog of the budget. Once all of a
 	// class's takes maxClassBacklog, only identities that have none may add to it. A caller thus
 	// waits for less than the 3 s or 4 s after which clients give up.

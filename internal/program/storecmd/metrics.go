@@ -2,15 +2,11 @@ package storecmd
 
 import (
 	"context"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store"
 )
-
-// inspectTimeout limits a scrape's wait for the node's loop, which may be stuck on its disk.
-const inspectTimeout = time.Second
 
 // nodeMetrics is the metrics of a storage node, which are its counts and what it would say in a
 // heartbeat.
@@ -27,7 +23,7 @@ func nodeMetrics(
 		s.Counter("store_copied_in_bytes_total",
 			"Bytes of replica copies received, by the sizes that their ranges report.",
 			copiedInBytes)
-		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), metrics.InspectTimeout)
 		defer cancel()
 		heartbeat, err := ask(ctx)
 		s.Flag("store_serving",

@@ -5,17 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/api/dashboard"
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
-
-// inspectTimeout limits a scrape's wait for a quorum check, so that a leader that has lost its
-// majority still answers with its other metrics.
-const inspectTimeout = time.Second
 
 // Member is the metrics of a member's place in its group.
 func Member(status func() leadership.Status) metrics.Source {
@@ -56,7 +51,7 @@ func Member(status func() leadership.Status) metrics.Source {
 // Placement is the metrics of ranges and storage nodes, which only the leader has.
 func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Source {
 	return func(s metrics.Sheet) {
-		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), metrics.InspectTimeout)
 		defer cancel()
 		var scene dashboard.Scene
 		if inspect(ctx, scene.Look) != nil {
