@@ -47,6 +47,8 @@ const (
 	demandsTLS = "this cluster uses mutual TLS"
 	// portIsFull begins the refusal of a caller for which the port has no room.
 	portIsFull = "HTTP/1.0 503 "
+	// wrongRole begins the refusal of a certificate whose role may not use the fast lane.
+	wrongRole = "HTTP/1.0 403 "
 )
 
 // DemandsTLS says whether a plaintext HTTP answer is that of a port which demands TLS.
@@ -68,7 +70,7 @@ func (s *Session) explainRefusal(failure error) error {
 	if stateOf(s.conn) == nil && DemandsTLS(answer) {
 		return ErrTLSRequired
 	}
-	if bytes.HasPrefix(answer, []byte(portIsFull)) {
+	if bytes.HasPrefix(answer, []byte(portIsFull)) || bytes.HasPrefix(answer, []byte(wrongRole)) {
 		_, why, _ := bytes.Cut(answer, []byte("\r\n\r\n"))
 		return fmt.Errorf("%w: %s", ErrRefused, bytes.TrimSpace(why))
 	}

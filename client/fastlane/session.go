@@ -30,7 +30,7 @@ const (
 	keyLabel = "EXPORTER-meridian-fast-lane-1"
 )
 
-// ErrRefused is wrapped in the error for a Goodbye frame, and for a port that has no room.
+// ErrRefused is wrapped in the error for a Goodbye frame, and for a port that turns a caller away.
 var ErrRefused = errors.New("refused by the frontend")
 
 // Session is either end of a connection, with the keys for its datagrams.

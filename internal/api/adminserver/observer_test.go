@@ -1,6 +1,7 @@
 package adminserver_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -21,6 +23,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/api/adminserver"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -65,6 +68,7 @@ func TestAnObserverOnlyObserves(t *testing.T) {
 	s.run("no other request", testObserversRequests)
 	s.run("no gRPC method", testObserversMethods)
 	s.run("no protocol of ours", testObserversProtocols)
+	s.run("a gateway is told why", testObserverAsGateway)
 }
 
 func (s secured) oneOfEachKind() []*cluster.Node {
@@ -186,5 +190,16 @@ func testObserversProtocols(s secured) {
 				s.Errorf("%s at %s got %q", magic, n.Name, said)
 			}
 		}
+	}
+}
+
+func testObserverAsGateway(s secured) {
+	// Dial gives its reason only when it gives up.
+	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+	defer cancel()
+	config := s.as(trust.Observer, "eve").Identity.ClientTLS()
+	_, err := client.Dial(ctx, []string{s.leader.Addr, s.follower.Addr}, client.WithTLS(config))
+	if err == nil || !strings.Contains(err.Error(), "observer eve may only read") {
+		s.Errorf("an observer that asks for timestamps is told: %v", err)
 	}
 }
