@@ -51,6 +51,9 @@ func startScriptedFrontend(onAsk func(*fastlane.Session, fastlane.Frame)) net.Li
 		if err != nil {
 			return
 		}
+		if session.WantsLingering {
+			session.Features = fastlane.FeatureLingering
+		}
 		session.Welcome(1)
 		for f, err := session.Read(); err == nil; f, err = session.Read() {
 			if f.Kind == fastlane.Ask {

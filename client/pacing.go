@@ -7,10 +7,10 @@ import (
 	"github.com/ledgerline/meridian/client/gateway"
 )
 
-// obeyPacing takes the interval that a busy frontend demands between batches, and measures the
-// queueing delay that the next batch will report. The frontend sets its interval from those
-// reports, so that requests wait in the gateways and not in its socket. journal/pacing.md has the
-// design.
+// obeyPacing takes the interval and the linger that a busy frontend demands, and measures the
+// queueing delay that the next batch will report. The frontend sets both from those reports, so
+// that requests wait in the gateways and not in its socket. journal/pacing.md and
+// journal/lingering.md have the design.
 func (c *Client) obeyPacing(
 	now time.Duration, from *gateway.Frontend, reply fastlane.Reply, roundTrip time.Duration,
 ) {
@@ -19,5 +19,6 @@ func (c *Client) obeyPacing(
 		return
 	}
 	session.Path.Measure(now, roundTrip-reply.Held, reply.Interval)
-	c.gateway.Pace(from, session.Path.Gap(reply.Interval))
+	c.gateway.Pace(from, session.Path.Gap(reply))
+	c.gateway.Linger(from, reply.Linger)
 }

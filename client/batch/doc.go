@@ -27,6 +27,7 @@
 //
 // A lone request is sent at once. While the allowed number of batches is in flight, new requests
 // wait, so batches grow with the load, as in Nagle's algorithm. A long path allows more batches in
-// flight, and a busy frontend can demand a pause between them. pace.go has those rules, which
-// affect only speed. journal/fast-lane.md and journal/pacing.md have the measurements.
+// flight. A busy frontend can demand a pause between them, and that each linger after its first
+// request. pace.go has those rules, which affect only speed. journal/fast-lane.md,
+// journal/pacing.md and journal/lingering.md have the measurements.
 package batch

@@ -24,6 +24,44 @@ func (q *Queue[T]) Pace(interval time.Duration) {
 	}
 }
 
+// lingerMemory is how long after its last answer a queue still lingers. What a frontend said before
+// that may be about a peak that is over, and so quiet a queue would gather nothing anyway.
+const lingerMemory = time.Second
+
+// Linger has each batch leave that long after its first request. For a given longest wait, no rule
+// sends fewer batches. As with Pace, requests join only a batch that has not been sent.
+func (q *Queue[T]) Linger(linger time.Duration) {
+	q.linger = linger
+	q.lastLinger = linger
+}
+
+// lingersUntil is when the first request that has not been sent has lingered for long enough. It is
+// zero if that request need not linger.
+func (q *Queue[T]) lingersUntil() time.Duration {
+	arrived := q.at(q.unsent).arrived
+	if q.linger == 0 || arrived-q.answeredAt > lingerMemory {
+		return 0
+	}
+	return arrived + q.linger
+}
+
+// Plenty is how many requests make a batch worth sending without its linger. A few gateways make
+// most of the requests, so this shortens many waits for a few more messages.
+const Plenty = 32
+
+// pacedUntil is when the interval and the linger allow a batch, if the one before left at last.
+func (q *Queue[T]) pacedUntil(last time.Duration) time.Duration {
+	if q.tail-q.unsent >= Plenty {
+		return last + q.interval - q.linger
+	}
+	return max(last+q.interval, q.lingersUntil())
+}
+
+// IsLingering says whether requests wait for nothing but the end of their linger or pause.
+func (q *Queue[T]) IsLingering() bool {
+	return q.head == q.unsent && q.unsent < q.tail && q.lingersUntil() != 0
+}
+
 // SetLeastHeld takes the least time for which the frontend has lately held a batch. That is its own
 // round trip to a majority of the members, and not a queue that our batches cause. So it earns
 // batches in flight even on an unsteady path, unless the frontend's interval is too long to leave
@@ -38,15 +76,16 @@ func (q *Queue[T]) sendAt() (time.Duration, bool) {
 	}
 	inFlight := int(q.serial + 1 - q.oldest)
 	last := q.slot(q.serial).sentAt
+	pacedUntil := q.pacedUntil(last)
 	if inFlight == 0 {
-		return last + q.interval, true
+		return pacedUntil, true
 	}
 	if q.isFull(q.unsent, q.tail) {
 		return last, !q.isProbing && inFlight < len(q.batches)/2
 	}
 	limit := q.inFlightLimit()
-	gap := max(q.interval, q.roundTrip/time.Duration(limit))
-	return last + gap, q.retries == 0 && inFlight < limit
+	spreadUntil := last + q.roundTrip/time.Duration(limit)
+	return max(pacedUntil, spreadUntil), q.retries == 0 && inFlight < limit
 }
 
 // Each steady round trip adds 1 to the steadiness, up to maxSteadiness, and each other takes off 3.

@@ -15,10 +15,10 @@
 // The rest of this comment specifies what docs/fast-lane.md leaves out. Sizes in brackets are in
 // bytes. In the serial of a Welcome, bit 0 offers pacing, bit 1 Detour and Report, bit 2 proofs,
 // bit 3 calls, bit 4 the leader's clock, bits 7 and 9 lookups, bit 8 zones in the roster, bit 12
-// the route feed (package routefeed), bit 17 check-ins, and bit 18 lookups as datagrams. A caller
-// asks for bits 3, 4, 8, 17 and 18 in the serial of its Hello. The serial of a member's Roster is
-// the most gateways that it has had in the last minutes. From 500 on, a gateway should take turns
-// at the members, as package gateway does.
+// the route feed (package routefeed), bit 16 lingering, bit 17 check-ins, and bit 18 lookups as
+// datagrams. A caller asks for bits 3, 4, 8 and 16 to 18 in the serial of its Hello. The serial of
+// a member's Roster is the most gateways that it has had in the last minutes. From 500 on, a
+// gateway should take turns at the members, as package gateway does.
 //
 // # Calls
 //

@@ -15,6 +15,12 @@ type Features uint64
 // interval. Every frontend does.
 const FeaturePacing Features = 1 << 0
 
+// FeatureLingering is offered if the Hello's serial has this bit too. The interval of an Answer is
+// then two numbers of two bytes each, in units of lingerUnit: the linger, and the pause.
+const FeatureLingering Features = 1 << 16
+
+const lingerUnit = 4 * time.Microsecond
+
 // MaxInterval is the longest pause between two batches that a frontend may demand of a gateway.
 const MaxInterval = 250 * time.Millisecond
 
@@ -58,13 +64,16 @@ type Reply struct {
 	Last uint64
 	// Interval is the least time from this batch to the gateway's next.
 	Interval time.Duration
+	// Linger is how long the gateway's batches wait after their first request. That keeps them
+	// apart too, so it is at most Interval. It travels only in a session with FeatureLingering.
+	Linger time.Duration
 	// Held is how long the frontend had the batch, most of which is the wait for its quorum check.
 	Held time.Duration
 	// Proof is for a request that had a claim.
 	Proof []byte
 }
 
-// Append encodes the reply.
+// Append encodes the reply for a session without FeatureLingering.
 func (r Reply) Append(b []byte, paced bool) []byte {
 	b = le.AppendUint64(b, r.Last)
 	if !paced {
@@ -75,7 +84,7 @@ func (r Reply) Append(b []byte, paced bool) []byte {
 	return append(b, r.Proof...)
 }
 
-// Reply reads the body of an Answer.
+// Reply reads the body of an Answer in a session without FeatureLingering.
 func (f Frame) Reply() (Reply, bool) {
 	if len(f.Body) < 16 {
 		last, ok := f.Number()
@@ -84,6 +93,33 @@ func (f Frame) Reply() (Reply, bool) {
 	interval := min(micros(f.Body[8:]), MaxInterval)
 	held := micros(f.Body[12:])
 	return Reply{Last: le.Uint64(f.Body), Interval: interval, Held: held, Proof: f.Body[16:]}, true
+}
+
+// intervalOffset is where an Answer's body has its interval.
+const intervalOffset = 8
+
+// AppendReply encodes a reply in the form that the session's features call for.
+func (s *Session) AppendReply(b []byte, r Reply, paced bool) []byte {
+	start := len(b)
+	b = r.Append(b, paced)
+	if paced && s.Features&FeatureLingering != 0 {
+		field := b[start+intervalOffset:]
+		le.PutUint16(field, uint16(min(r.Linger, MaxInterval)/lingerUnit))
+		le.PutUint16(field[2:], uint16(min(r.Interval, MaxInterval)/lingerUnit))
+	}
+	return b
+}
+
+// ReadReply reads the body of an Answer in the form that the session's features call for.
+func (s *Session) ReadReply(f Frame) (Reply, bool) {
+	r, ok := f.Reply()
+	if len(f.Body) >= 16 && s.Features&FeatureLingering != 0 {
+		field := f.Body[intervalOffset:]
+		r.Linger = min(time.Duration(le.Uint16(field))*lingerUnit, MaxInterval)
+		pause := min(time.Duration(le.Uint16(field[2:]))*lingerUnit, MaxInterval)
+		r.Interval = max(pause, r.Linger)
+	}
+	return r, ok
 }
 
 func micros(b []byte) time.Duration { return time.Duration(le.Uint32(b)) * time.Microsecond }
@@ -184,6 +220,8 @@ func (p *Path) Report() time.Duration {
 // Gap is the least time from sending the latest batch to sending the next. It adds the queueing
 // delay, so that the interval counts from when the batch left the queue. Gateways that once asked
 // together then come back as evenly spaced as they were served, as with TCP's ACK clock.
-func (p *Path) Gap(interval time.Duration) time.Duration {
-	return interval + min(p.Delay(), interval)
+// Lingering batches leave at times as random as their first requests', so they need that only as
+// far as the interval exceeds the linger.
+func (p *Path) Gap(r Reply) time.Duration {
+	return r.Interval + min(p.Delay(), r.Interval-r.Linger)
 }

@@ -66,3 +66,23 @@ func TestAPacedPathForgetsItsMinimumOnlyOnceTheIntervalHasGrown(t *testing.T) {
 		t.Errorf("twice the interval has not shortened the path, which still counts for %v", delay)
 	}
 }
+
+func TestOnlyASessionThatLingersIsToldTheLinger(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		features   Features
+		sent, want Reply
+	}{
+		{0, Reply{Interval: 5 * ms, Linger: 4 * ms}, Reply{Interval: 5 * ms}},
+		{FeatureLingering, Reply{Interval: 5 * ms, Linger: ms}, Reply{Interval: 5 * ms, Linger: ms}},
+		// A long linger must count as a long pause, which a gateway guards against.
+		{FeatureLingering, Reply{Linger: time.Hour},
+			Reply{Interval: MaxInterval, Linger: MaxInterval}},
+	} {
+		s := &Session{Features: c.features}
+		got, _ := s.ReadReply(Frame{Kind: Answer, Body: s.AppendReply(nil, c.sent, true)})
+		if fmt.Sprint(got) != fmt.Sprint(c.want) {
+			t.Errorf("with the features %b, %+v arrived as %+v", c.features, c.sent, got)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Session struct {
 	WantsZones bool
 	// WantsCheckIns tells a frontend that the caller would send a CheckIn in place of a Check.
 	WantsCheckIns bool
+	// WantsLingering tells a frontend that the caller's batches can linger.
+	WantsLingering bool
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
@@ -94,6 +96,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	if s.WantsCheckIns {
 		s.maxFrame = headerSize + MaxCheckIn
 	}
+	s.WantsLingering = Features(hello.Serial)&FeatureLingering != 0
 	if s.WantsCalls {
 		s.maxFrame = headerSize + MaxCall
 	}

@@ -66,6 +66,7 @@ type vectors struct {
 	Version       int               `json:"version"`
 	Opening       hexBytes          `json:"opening"`
 	Frames        []frameVector     `json:"frames"`
+	Lingering     frameVector       `json:"lingering_answer"`
 	ExporterLabel string            `json:"exporter_label"`
 	Sealed        []sealedVector    `json:"sealed_datagrams"`
 	Recipient     recipientVector   `json:"recipient"`
@@ -92,6 +93,7 @@ type bodyFields struct {
 	DelayMicros    int64         `json:"delay_us,omitempty"`
 	Claim          hexBytes      `json:"claim,omitempty"`
 	Last           uint64        `json:"last,string,omitempty"`
+	LingerMicros   int64         `json:"linger_us,omitempty"`
 	IntervalMicros int64         `json:"interval_us,omitempty"`
 	HeldMicros     int64         `json:"held_us,omitempty"`
 	Proof          hexBytes      `json:"proof,omitempty"`
@@ -199,6 +201,7 @@ func TestThePublishedVectorsAreWhatTheCodeProduces(t *testing.T) {
 		Version:       Version,
 		Opening:       openingBytes(t),
 		Frames:        frameVectors(t),
+		Lingering:     lingeringVector(),
 		ExporterLabel: keyLabel,
 		Sealed:        sealedVectors(t),
 		Recipient:     recipientExample(t),
@@ -284,6 +287,24 @@ func frameVectors(t *testing.T) (all []frameVector) {
 	add("CheckIn with a self-report", CheckIn, 2,
 		CheckInBody{Report: exampleReport.Append(nil)}.Append(nil))
 	return all
+}
+
+// lingeringVector is apart from the frames, since only a session with bit 16 reads it rightly.
+func lingeringVector() frameVector {
+	session := &Session{ID: vectorSession, Features: FeatureLingering}
+	sent := Reply{Last: vectorLast, Interval: 5 * time.Millisecond, Linger: 4 * time.Millisecond}
+	f := Frame{Kind: Answer, Serial: 6, Body: session.AppendReply(nil, sent, true)}
+	reply, _ := session.ReadReply(f)
+	return frameVector{
+		Name: "Answer with a linger", Kind: f.Kind, Session: session.ID, Serial: f.Serial,
+		Fields: bodyFields{
+			Last:           reply.Last,
+			LingerMicros:   reply.Linger.Microseconds(),
+			IntervalMicros: reply.Interval.Microseconds(),
+		},
+		Datagram: session.Seal(new(Packet), f),
+		Stream:   session.appendFrame(nil, f),
+	}
 }
 
 func welcomeBody(t *testing.T) []byte {

@@ -60,6 +60,8 @@ type frontend struct {
 	capacityPerS int
 	// neverPaces marks a frontend of the version before pacing.
 	neverPaces bool
+	// lingers makes it demand all of its interval as a linger.
+	lingers bool
 	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many,
 	// and after the next morePauses.
 	pausesEvery, morePauses uint64
@@ -312,6 +314,9 @@ func (c *client) receive(from *gateway.Frontend, answer gateway.Answer) {
 	}
 	if !f.find(from.Addr).neverPaces {
 		c.core.Pace(from, answer.Interval)
+		if f.find(from.Addr).lingers {
+			c.core.Linger(from, answer.Interval)
+		}
 	}
 	c.tick()
 }

@@ -372,6 +372,19 @@ func (g *Gateway[T]) Pace(by *Frontend, gap time.Duration) {
 	}
 }
 
+// Linger sets how long each batch waits after its first request. Call it after Pace. Only the
+// current frontend sets it, and not while a substitute takes its batches.
+func (g *Gateway[T]) Linger(by *Frontend, linger time.Duration) {
+	if g.choice.substitute != nil {
+		g.queue.Linger(0)
+	} else if by == g.choice.current {
+		g.queue.Linger(linger)
+	}
+}
+
+// IsLingering says whether the time that Tick returned is that of a lingering batch.
+func (g *Gateway[T]) IsLingering() bool { return g.queue.IsLingering() }
+
 // Up says that a session has opened.
 func (g *Gateway[T]) Up(f *Frontend) {
 	f.state = up

@@ -46,6 +46,25 @@ func TestNoLengthOfPauseHoldsARequestUpForLong(t *testing.T) {
 	}
 }
 
+func TestNoLengthOfLingerHoldsARequestUpForLong(t *testing.T) {
+	t.Parallel()
+	for linger, limit := range map[time.Duration]time.Duration{
+		19 * ms: 29 * ms, 20 * ms: 10 * ms, 250 * ms: 10 * ms,
+	} {
+		f := newFleet(t, 5)
+		f.warmUp(peakPerS)
+		for _, liar := range f.relays()[:2] {
+			liar.lie = seemIdle
+			liar.pausesEvery = 1
+			liar.pause = linger
+			liar.lingers = true
+		}
+		if worst := f.run(3 * time.Second).worst(); worst > limit {
+			t.Errorf("a linger of %v made a request wait for %v", linger, worst)
+		}
+	}
+}
+
 func seemIdle(l *gateway.Listing) {
 	l.Cores = 255
 	l.Messages = 0

@@ -39,7 +39,8 @@
 // # Beside that path
 //
 //   - pacer.go is congestion control: it tells gateways how often they may ask. surge.go makes it
-//     quick, pause.go keeps a pause from misleading it, and pollgap.go paces a relay's polls.
+//     quick, linger.go prepares gateways for bursts, pause.go keeps a pause from misleading it, and
+//     pollgap.go paces a relay's polls.
 //   - neighbours.go divides the cores among frontends that share a machine.
 //   - share.go and backlog.go keep one identity from starving the others.
 //   - roster.go keeps the roster, the list of frontends and their loads that gateways choose from.

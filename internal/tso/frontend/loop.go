@@ -291,6 +291,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 		m := message{who, f.Kind, request.Count, request.Claims}
 		if f.Kind == fastlane.Ask && !isAfterPause {
 			l.frontend.pacer.note(&l.reports, s.tenant, request.Delay, inSocket)
+			l.reports.noteLingering(s.tenant, s.WantsLingering)
 		}
 		kept := l.triage(&m)
 		if !kept {
@@ -304,7 +305,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 func (l *loop) triage(m *message) (kept bool) {
 	from := m.session.tenant
 	if m.kind == fastlane.Ask {
-		interval := l.frontend.pacer.intervalFor(from)
+		interval := l.frontend.pacer.leastGap(m.session, m.count)
 		if ahead := m.session.aheadBy(l.now, interval); ahead > 0 {
 			return ahead < earlyIntervals*interval && l.early.push(*m)
 		}
@@ -347,8 +348,9 @@ func (l *loop) readInbox() (open bool) {
 			if s := in.requester.session; s != nil {
 				s.tenant.handedOff.Add(-1)
 			}
-			if in.requester.paced {
-				l.frontend.pacer.note(&l.reports, in.requester.session.tenant, in.delay, 0)
+			if s := in.requester.session; in.requester.paced {
+				l.frontend.pacer.note(&l.reports, s.tenant, in.delay, 0)
+				l.reports.noteLingering(s.tenant, s.WantsLingering)
 			}
 			l.addClaim(in.count, in.requester, in.claims)
 		}
@@ -418,10 +420,11 @@ func (l *loop) answerGateway(who *requester, last timestamp.Timestamp, proven []
 	reply := fastlane.Reply{
 		Last:     uint64(last),
 		Interval: l.frontend.pacer.intervalFor(who.session.tenant),
+		Linger:   l.frontend.pacer.lingerFor(who.session.tenant),
 		Held:     l.now - who.arrivedAt,
 		Proof:    proven,
 	}
-	body := reply.Append(l.scratch[:0], who.paced)
+	body := who.session.AppendReply(l.scratch[:0], reply, who.paced)
 	f := fastlane.Frame{Kind: fastlane.Answer, Serial: who.serial, Body: body}
 	if who.from.Family == 0 {
 		who.session.Send(f)

@@ -130,7 +130,7 @@ func (g *crowdGateway) takeAnswer(
 	outcome := g.core.Answer(c.now, from, answer, give)
 	if outcome.RoundTrip > 0 {
 		session.path.Measure(c.now, outcome.RoundTrip-answer.Held, answer.Interval)
-		g.core.Pace(from, session.path.Gap(answer.Interval))
+		g.core.Pace(from, session.path.Gap(fastlane.Reply{Interval: answer.Interval}))
 	}
 	g.tick()
 }

@@ -57,6 +57,8 @@ type reports [buckets]bucketReports
 type bucketReports struct {
 	// count is of all messages, and known of those that reported a delay.
 	count, known int64
+	// lingering counts those whose senders can linger.
+	lingering int64
 	// The sums are in nanoseconds: of the delays in the socket, of those that were reported, and of
 	// the squares of those.
 	inSocket, reported, squares float64
@@ -64,8 +66,10 @@ type bucketReports struct {
 
 // pacer decides a frontend's interval. It is safe for concurrent use.
 type pacer struct {
-	// interval applies to the buckets whose bits are not set in exempt.
+	// interval and linger apply to the buckets whose bits are not set in exempt. The interval is
+	// never less than the linger.
 	interval atomic.Int64
+	linger   atomic.Int64
 	exempt   atomic.Uint32
 
 	mu        sync.Mutex
@@ -74,6 +78,7 @@ type pacer struct {
 	lastDelay time.Duration
 	calm      int
 	surge     surge
+	tracker   lingerTracker
 	// shares holds moving sums (EWMA) of each bucket's messages.
 	shares [buckets]float64
 	// perS is the rate of messages, and peakPerS the highest of late.
@@ -115,6 +120,7 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	for bucket, r := range own {
 		p.reports[bucket].count += r.count
 		p.reports[bucket].known += r.known
+		p.reports[bucket].lingering += r.lingering
 		p.reports[bucket].inSocket += r.inSocket
 		p.reports[bucket].reported += r.reported
 		p.reports[bucket].squares += r.squares
@@ -133,7 +139,10 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	if napping {
 		delay = max(delay-udp.NapLength, 0)
 	}
-	p.interval.Store(int64(p.control(delay)))
+	interval := p.control(delay)
+	linger := p.tracker.step(length, interval, p.reports.mostlyLinger())
+	p.linger.Store(int64(linger))
+	p.interval.Store(int64(max(interval, linger)))
 	p.intervalSum += p.current()
 	p.rounds++
 	p.reports = reports{}
@@ -146,13 +155,21 @@ func (p *pacer) meanSinceAsked() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.rounds == 0 {
-		p.interval.Store(0)
+		p.forget()
 		return 0
 	}
 	mean := p.intervalSum / time.Duration(p.rounds)
 	p.intervalSum = 0
 	p.rounds = 0
 	return mean
+}
+
+// forget makes the controllers start again from zero.
+func (p *pacer) forget() {
+	p.interval.Store(0)
+	p.linger.Store(0)
+	p.lastDelay = 0
+	p.tracker = lingerTracker{}
 }
 
 // updateShares adds a round to each bucket's share of the messages. A bucket that has two thirds is
@@ -172,8 +189,7 @@ func (p *pacer) updateShares(length time.Duration) {
 			return
 		}
 		// One bucket has set the interval alone, so the others must not inherit it.
-		p.interval.Store(0)
-		p.lastDelay = 0
+		p.forget()
 		p.exempt.Store(0)
 	}
 	if largest := slices.Max(p.shares[:]); largest > sum*2/3 {

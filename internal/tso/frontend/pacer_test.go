@@ -31,6 +31,8 @@ type fleet struct {
 	isUneven bool
 	// The first others of the gateways have a second identity.
 	others int
+	// lingeringTenths of the gateways can linger.
+	lingeringTenths int
 
 	now, busyUntil time.Duration
 	timers         timers
@@ -54,6 +56,7 @@ type simulatedGateway struct {
 	wakeAt  time.Duration
 	askedAt time.Duration
 	tenant  *tenant
+	lingers bool
 }
 
 type timer struct {
@@ -121,6 +124,7 @@ func (f *fleet) gateway(i int) *simulatedGateway {
 		}
 		f.gateways[i] = &simulatedGateway{queue: batch.New[time.Duration](neverRetry)}
 		f.gateways[i].tenant = &f.tenant
+		f.gateways[i].lingers = i%10 < f.lingeringTenths
 		if i < f.others {
 			f.gateways[i].tenant = &tenant{bucket: 1}
 		}
@@ -151,12 +155,17 @@ func (f *fleet) ask(g *simulatedGateway) {
 func (f *fleet) serve(g *simulatedGateway, serial uint64, delay, inSocket time.Duration) {
 	if !f.unpaced {
 		f.pacer.note(&f.reports, g.tenant, delay, inSocket)
+		f.reports.noteLingering(g.tenant, g.lingers)
 		f.pacer.collect(f.now, &f.reports, false)
 	}
-	interval := f.pacer.intervalFor(g.tenant)
+	reply := fastlane.Reply{Interval: f.pacer.intervalFor(g.tenant)}
+	if g.lingers {
+		reply.Linger = f.pacer.lingerFor(g.tenant)
+	}
 	f.at(f.now+f.path(f.now), func() {
-		g.path.Measure(f.now, f.now-g.askedAt, interval)
-		g.queue.Pace(g.path.Gap(interval))
+		g.path.Measure(f.now, f.now-g.askedAt, reply.Interval)
+		g.queue.Pace(g.path.Gap(reply))
+		g.queue.Linger(reply.Linger)
 		g.queue.Answer(f.now, serial, 1<<40, func(arrivedAt *time.Duration, _ timestamp.Timestamp) {
 			if *arrivedAt >= f.measureFrom {
 				f.waits = append(f.waits, f.now-*arrivedAt)

@@ -261,6 +261,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsCheckIns && s.frontend == "" {
 			s.Features |= fastlane.FeatureCheckIns
 		}
+		if s.WantsLingering {
+			s.Features |= fastlane.FeatureLingering
+		}
 		if s.frontend == "" {
 			s.Charge = func(bytes int) { port.ChargeAnswer(conn, bytes) }
 		}
@@ -389,7 +392,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		case !s.admit(now, f, count, false):
 			s.loop.counters.refused.Add(1)
 		case f.Kind == fastlane.Ask:
-			time.Sleep(s.aheadBy(now, fe.pacer.intervalFor(s.tenant)))
+			time.Sleep(s.aheadBy(now, fe.pacer.leastGap(s, count)))
 			s.handOff(requester{session: s, serial: f.Serial, arrivedAt: now}, request)
 		case f.Kind == fastlane.Detour:
 			who := requester{session: s, serial: f.Serial}

@@ -1,0 +1,94 @@
+package frontend
+
+// This file finds how long gateways' batches should linger after their first request.
+//
+// The pacer's interval is a pause after each batch. A quiet gateway has nearly always finished its
+// pause, so each of its requests is still a message, and the busy gateways pay for that with a long
+// interval. A linger brings the same messages at about half the wait. But a quiet gateway hears of
+// it only in its last answer, so it must be in force before a burst begins.
+//
+// So there are two controllers. The quick one sets the interval, from the linger up, and deals with
+// surprises. The slow one here raises the linger while the interval has to exceed it, and otherwise
+// lets it sink. It needs no estimate of the frontend's capacity, and a linger that is too short
+// costs no more than the interval alone would. journal/lingering.md has the rivals and the figures.
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// These are all shares of the linger plus minRound, so that no machine's speed is in them.
+const (
+	// An interval that exceeds the linger by less than toleratedExcess is taken for noise.
+	toleratedExcess = 0.1
+	// The linger rises by risePerS times the excess beyond that, of which at most maxExcess counts.
+	// A stall can make the interval very long, and must not leave such a linger behind.
+	risePerS  = 20
+	maxExcess = 0.15
+	// It sinks by sinkPerS, which is 5% between bursts that are 200 ms apart. After calmS seconds
+	// with no rise that has doubled, and it goes on growing with the square of the time.
+	sinkPerS = 0.25
+	calmS    = 0.5
+)
+
+// lingerTracker is the slow controller. Its zero value is that of a frontend with room.
+type lingerTracker struct {
+	level time.Duration
+	// calmFor is how long the interval has not been needed.
+	calmFor time.Duration
+}
+
+// step takes the length of a round and the interval that it called for, and returns the linger.
+// isObeyed says that most of the round's messages came from gateways that can linger. The others
+// get the linger as a longer interval, which would raise the median of a fleet of their kind.
+func (t *lingerTracker) step(length, interval time.Duration, isObeyed bool) time.Duration {
+	scale := float64(t.level + minRound)
+	excess := min(float64(interval-t.level)/scale-toleratedExcess, maxExcess)
+	var rise float64
+	if isObeyed && excess > 0 {
+		// A round may have begun with a silence, which is no time in which the interval was needed.
+		rise = risePerS * excess * min(length, 2*(interval+minRound)).Seconds()
+		t.calmFor = 0
+	} else {
+		t.calmFor += length
+	}
+	calm := t.calmFor.Seconds() / calmS
+	sink := sinkPerS * (1 + calm*calm) * length.Seconds()
+	t.level += time.Duration(scale * max(rise-sink, -1))
+	t.level = min(max(t.level, 0), fastlane.MaxInterval)
+	if t.level < minRound/2 {
+		return 0 // It would save few messages, and cost each gateway a timer for every batch.
+	}
+	return t.level
+}
+
+// noteLingering counts a message that note has been given, if its sender can linger.
+func (r *reports) noteLingering(from *tenant, canLinger bool) {
+	if canLinger {
+		r[from.bucket].lingering++
+	}
+}
+
+func (r *reports) mostlyLinger() bool {
+	var all, lingering int64
+	for _, bucket := range r {
+		all += bucket.count
+		lingering += bucket.lingering
+	}
+	return lingering > all/2
+}
+
+func (p *pacer) lingerFor(t *tenant) time.Duration {
+	return min(time.Duration(p.linger.Load()), p.intervalFor(t))
+}
+
+// leastGap is how long a session must leave between batches that ask for count timestamps.
+func (p *pacer) leastGap(s *session, count uint32) time.Duration {
+	interval := p.intervalFor(s.tenant)
+	if count >= batch.Plenty && s.WantsLingering {
+		return max(interval-p.lingerFor(s.tenant), 0)
+	}
+	return interval
+}
