@@ -30,7 +30,10 @@ const lingerMemory = time.Second
 
 // Linger has each batch leave that long after its first request. For a given longest wait, no rule
 // sends fewer batches. As with Pace, requests join only a batch that has not been sent.
-func (q *Queue[T]) Linger(linger time.Duration) { q.linger = linger }
+func (q *Queue[T]) Linger(linger time.Duration) {
+	q.linger = linger
+	q.lastLinger = linger
+}
 
 // lingersUntil is when the first request that has not been sent has lingered for long enough. It is
 // zero if that request need not linger.
@@ -40,6 +43,18 @@ func (q *Queue[T]) lingersUntil() time.Duration {
 		return 0
 	}
 	return arrived + q.linger
+}
+
+// Plenty is how many requests make a batch worth sending without its linger. A few gateways make
+// most of the requests, so this shortens many waits for a few more messages.
+const Plenty = 32
+
+// pacedUntil is when the interval and the linger allow a batch, if the one before left at last.
+func (q *Queue[T]) pacedUntil(last time.Duration) time.Duration {
+	if q.tail-q.unsent >= Plenty {
+		return last + q.interval - q.linger
+	}
+	return max(last+q.interval, q.lingersUntil())
 }
 
 // IsLingering says whether requests wait for nothing but the end of their linger or pause.
@@ -61,10 +76,7 @@ func (q *Queue[T]) sendAt() (time.Duration, bool) {
 	}
 	inFlight := int(q.serial + 1 - q.oldest)
 	last := q.slot(q.serial).sentAt
-	pacedUntil := max(last+q.interval, q.lingersUntil())
-	if fill := [4]uint64{1 << 60, 16, 32, 64}[q.linger/4000%4]; q.tail-q.unsent >= fill {
-		pacedUntil = last + q.interval - q.linger
-	}
+	pacedUntil := q.pacedUntil(last)
 	if inFlight == 0 {
 		return pacedUntil, true
 	}

@@ -60,3 +60,60 @@ func TestOnlyALongPathWithoutQueuesEarnsMoreBatchesInFlight(t *testing.T) {
 		}
 	}
 }
+
+// lingeringQueue had its last answer at 11 ms, which demanded a linger of 5 ms.
+func lingeringQueue(t *testing.T, interval time.Duration) *Queue[int] {
+	q := New[int](gatewayPolicy)
+	exchange(t, q, 10*time.Millisecond, time.Millisecond)
+	q.Pace(interval)
+	q.Linger(5 * time.Millisecond)
+	return q
+}
+
+func TestABatchLeavesTheLingerAfterItsFirstRequest(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name            string
+		interval, first time.Duration
+		requests        int
+		want            time.Duration
+	}{
+		{"long after the batch before", 5 * ms, 100 * ms, 2, 105 * ms},
+		{"and not before the interval is over", 20 * ms, 12 * ms, 2, 30 * ms},
+		{"unless it has plenty", 5 * ms, 12 * ms, Plenty, 12 * ms},
+		{"which still waits for the rest of the interval", 20 * ms, 12 * ms, Plenty, 25 * ms},
+		{"or the frontend's word is old", 5 * ms, 2 * time.Second, 2, 2 * time.Second},
+	} {
+		q := lingeringQueue(t, c.interval)
+		for i := range c.requests {
+			q.Add(c.first+time.Duration(i), 1, i)
+		}
+		if at, _ := q.WakeAt(); max(at, c.first) != c.want {
+			t.Errorf("%s: it leaves at %v, not at %v", c.name, at, c.want)
+		}
+		if sent, _ := q.Next(c.want + Plenty); int(sent.Count) != c.requests {
+			t.Errorf("%s: it asks for %d timestamps", c.name, sent.Count)
+		}
+	}
+}
+
+func TestTheLingerIsNoLateness(t *testing.T) {
+	const ms = time.Millisecond
+	q := lingeringQueue(t, 5*ms)
+	q.SetTimeout(2 * ms)
+	q.Add(100*ms, 1, 0)
+	if _, ok := q.Next(104 * ms); ok || !q.IsLingering() {
+		t.Error("it did not linger")
+	}
+	q.Next(105 * ms)
+	if at, _ := q.RetryAt(); at != 107*ms || q.WaitingSince() != 105*ms {
+		t.Errorf("it has waited since %v, and retries at %v", q.WaitingSince(), at)
+	}
+	q.Add(106*ms, 1, 1)
+	if retry, _ := q.Next(107 * ms); retry.Retries != 1 || retry.Count != 2 {
+		t.Errorf("the retry lingered: %+v", retry)
+	}
+	if since := q.WaitingSince(); since != 105*ms {
+		t.Errorf("after a retry, it has waited since %v", since)
+	}
+}

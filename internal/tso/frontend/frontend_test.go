@@ -36,6 +36,18 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			File: dir + "pacer.go", Old: "p.shares[bits.TrailingZeros32(^exempt)]",
 			New: "slices.Max(p.shares[bits.Len(0):])", Says: "FAIL.*with_two_identities",
 		},
+		"TestAStallLeavesNoLongLinger": {
+			File: dir + "linger.go", Old: "-toleratedExcess, maxExcess)",
+			New: "-toleratedExcess, 100*maxExcess)", Says: "raised the linger",
+		},
+		"TestOthersNeverLinger": {
+			File: dir + "pacer.go", Old: "p.tracker = lingerTracker{}", New: "",
+			Says: "an honest identity lingers",
+		},
+		"TestLingeringShortens/mostly_older": {
+			File: dir + "linger.go", Old: "return lingering > all/2", New: "return lingering > 0*all",
+			Says: "median has risen",
+		},
 		"TestFrontendsGiveUpLoops": {
 			File: dir + "neighbours.go", Old: "(n.loops+1)/2", New: "1", Says: "a liar's",
 		},

@@ -1,60 +1,72 @@
 package frontend
 
+// This file finds how long gateways' batches should linger after their first request.
+//
+// The pacer's interval is a pause after each batch. A quiet gateway has nearly always finished its
+// pause, so each of its requests is still a message, and the busy gateways pay for that with a long
+// interval. A linger brings the same messages at about half the wait. But a quiet gateway hears of
+// it only in its last answer, so it must be in force before a burst begins.
+//
+// So there are two controllers. The quick one sets the interval, from the linger up, and deals with
+// surprises. The slow one here raises the linger while the interval has to exceed it, and otherwise
+// lets it sink. It needs no estimate of the frontend's capacity, and a linger that is too short
+// costs no more than the interval alone would. journal/lingering.md has the rivals and the figures.
+
 import (
-	"fmt"
-	"os"
-	"strings"
-	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// trial selects a rival controller. f fixes the linger at x ms. e follows the pause's excess beyond
-// x. d and s rise in rounds whose delay, or standing delay, is over x of the linger.
-type trial struct {
-	kind        string
-	x, up, down float64
-	// clip bounds the need, part replaces targetPart, and fill selects the size of a full batch.
-	clip       float64
-	part, fill int
+// These are all shares of the linger plus minRound, so that no machine's speed is in them.
+const (
+	// An interval that exceeds the linger by less than toleratedExcess is taken for noise.
+	toleratedExcess = 0.1
+	// The linger rises by risePerS times the excess beyond that, of which at most maxExcess counts.
+	// A stall can make the interval very long, and must not leave such a linger behind.
+	risePerS  = 20
+	maxExcess = 0.15
+	// It sinks by sinkPerS, which is 5% between bursts that are 200 ms apart. After calmS seconds
+	// with no rise that has doubled, and it goes on growing with the square of the time.
+	sinkPerS = 0.25
+	calmS    = 0.5
+)
+
+// lingerTracker is the slow controller. Its zero value is that of a frontend with room.
+type lingerTracker struct {
+	level time.Duration
+	// calmFor is how long the interval has not been needed.
+	calmFor time.Duration
 }
 
-var trialNow atomic.Pointer[trial]
-
-var trialTime, trialLinger, trialExcess atomic.Int64
-
-func init() {
-	trialNow.Store(&trial{kind: "f"})
-	path := os.Getenv("TRIAL")
-	if path == "" {
-		return
+// step takes the length of a round and the interval that it called for, and returns the linger.
+// isObeyed says that most of the round's messages came from gateways that can linger. The others
+// get the linger as a longer interval, which would raise the median of a fleet of their kind.
+func (t *lingerTracker) step(length, interval time.Duration, isObeyed bool) time.Duration {
+	scale := float64(t.level + minRound)
+	excess := min(float64(interval-t.level)/scale-toleratedExcess, maxExcess)
+	var rise float64
+	if isObeyed && excess > 0 {
+		// A round may have begun with a silence, which is no time in which the interval was needed.
+		rise = risePerS * excess * min(length, 2*(interval+minRound)).Seconds()
+		t.calmFor = 0
+	} else {
+		t.calmFor += length
 	}
-	go func() {
-		last := ""
-		for range time.Tick(50 * time.Millisecond) {
-			b, _ := os.ReadFile(path)
-			t := new(trial)
-			if n, _ := fmt.Sscan(strings.ReplaceAll(string(b), ",", " "), &t.kind, &t.x, &t.up, &t.down, &t.clip, &t.part, &t.fill); n < 2 {
-				continue
-			}
-			trialNow.Store(t)
-			if string(b) != last {
-				last = string(b)
-				trialTime.Store(0)
-				trialLinger.Store(0)
-				trialExcess.Store(0)
-			}
-			if n := float64(trialTime.Load()); n > 0 {
-				_ = os.WriteFile(fmt.Sprint(path, ".", os.Getpid()), fmt.Appendf(nil, "%.1f+%.1f",
-					float64(trialLinger.Load())/n/1e3, float64(trialExcess.Load())/n/1e3), 0o666)
-			}
-		}
-	}()
+	calm := t.calmFor.Seconds() / calmS
+	sink := sinkPerS * (1 + calm*calm) * length.Seconds()
+	t.level += time.Duration(scale * max(rise-sink, -1))
+	t.level = min(max(t.level, 0), fastlane.MaxInterval)
+	if t.level < minRound/2 {
+		return 0 // It would save few messages, and cost each gateway a timer for every batch.
+	}
+	return t.level
 }
 
-func (r *reports) noteLingering(from *tenant, lingers bool) {
-	if lingers {
+// noteLingering counts a message that note has been given, if its sender can linger.
+func (r *reports) noteLingering(from *tenant, canLinger bool) {
+	if canLinger {
 		r[from.bucket].lingering++
 	}
 }
@@ -68,62 +80,14 @@ func (r *reports) mostlyLinger() bool {
 	return lingering > all/2
 }
 
-type lingerTracker struct {
-	level, calmFor time.Duration
-	trial          *trial
-	last           trial
-	levels         map[trial]time.Duration
-}
-
-func (t *lingerTracker) step(length, delay, standing, interval time.Duration, obeyed bool) time.Duration {
-	p := t.trial
-	if p == nil {
-		p = trialNow.Load()
-	}
-	if t.levels == nil {
-		t.levels = map[trial]time.Duration{}
-	}
-	if *p != t.last {
-		t.levels[t.last] = t.level
-		t.last = *p
-		t.level = t.levels[*p]
-		t.calmFor = 0
-	}
-	scale := float64(t.level + minRound)
-	var need float64
-	switch {
-	case !obeyed:
-	case p.kind == "e":
-		need = min(max(float64(interval-t.level)/scale-p.x, 0), p.clip)
-	case p.kind == "d" && float64(delay) > p.x*scale:
-		need = 1
-	case p.kind == "s" && float64(standing) > p.x*scale:
-		need = 1
-	}
-	t.calmFor += length
-	if need > 0 {
-		t.calmFor = 0
-	}
-	if p.kind == "f" {
-		t.level = time.Duration(p.x * 1e6)
-	} else {
-		calm := t.calmFor.Seconds() / 0.5
-		change := need*min(length, 2*(interval+minRound)).Seconds()/p.up - length.Seconds()*(1+calm*calm)/p.down
-		t.level = min(max(t.level+time.Duration(scale*min(max(change, -1), 0.25)), 0), fastlane.MaxInterval)
-	}
-	trialTime.Add(length.Microseconds())
-	trialLinger.Add(length.Microseconds() * t.level.Microseconds())
-	trialExcess.Add(length.Microseconds() * max(interval-t.level, 0).Microseconds())
-	if t.level < minRound/2 {
-		return 0
-	}
-	return t.level/16000*16000 + time.Duration(p.fill)*4000
+func (p *pacer) lingerFor(t *tenant) time.Duration {
+	return min(time.Duration(p.linger.Load()), p.intervalFor(t))
 }
 
 // leastGap is how long a session must leave between batches that ask for count timestamps.
 func (p *pacer) leastGap(s *session, count uint32) time.Duration {
 	interval := p.intervalFor(s.tenant)
-	if count >= 16 && s.WantsLingering {
+	if count >= batch.Plenty && s.WantsLingering {
 		return max(interval-p.lingerFor(s.tenant), 0)
 	}
 	return interval

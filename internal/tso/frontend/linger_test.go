@@ -1,16 +1,19 @@
 package frontend
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-func targetFleet(service time.Duration) *fleet {
+// burstyFleet is a ninth of the target's load, with its skew and bursts, on a ninth of its cores.
+func burstyFleet() *fleet {
 	f := busyFleet()
 	f.lingeringTenths = 10
-	f.service = service * 3
+	f.service = 11550 * time.Nanosecond
 	f.isUneven = true
 	f.active = func(time.Duration) int { return 1111 }
 	f.perS = func(now time.Duration) float64 {
@@ -22,31 +25,125 @@ func targetFleet(service time.Duration) *fleet {
 	return f
 }
 
-func TestSweep(t *testing.T) {
+// withFlood triples a fleet's requests between two moments.
+func withFlood(f *fleet, from, to time.Duration) {
+	usual := f.perS
+	f.perS = func(now time.Duration) float64 {
+		if now >= from && now < to {
+			return 3 * usual(now)
+		}
+		return usual(now)
+	}
+}
+
+func TestLingeringShortensTheLongestWaits(t *testing.T) {
 	const s = time.Second
-	for _, p := range []trial{{"f", 0, 0, 0, 0, 0, 0}, {"e", .25, .2, 3, 1, 0, 0}, {"e", .1, .1, 4, .25, 0, 0}, {"e", 0, .1, 4, .25, 0, 0}, {"e", 0, .1, 4, .25, 12, 0}, {"e", .1, .05, 4, .15, 0, 0}, {"e", .1, .05, 4, .15, 12, 0}, {"e", .1, .05, 4, .15, 0, 1}, {"e", .1, .05, 4, .15, 0, 2}, {"e", .1, .05, 4, .15, 0, 3}} {
-		t.Run(fmt.Sprint(p), func(t *testing.T) {
-			t.Parallel()
-			out := fmt.Sprint(p)
-			for i := range 5 {
-				f := targetFleet([]time.Duration{3850, 3850, 9600, 1925, 3850}[i])
-				if i == 1 {
-					r := rand.New(rand.NewPCG(7, 8))
-					for at := time.Duration(0); at < 8*s; at += time.Duration(r.ExpFloat64() * 20e6) {
-						d := time.Duration(r.ExpFloat64() * 1e6)
-						f.at(at, func() { f.busyUntil = max(f.busyUntil, f.now) + d })
-					}
-				}
-				if i == 4 {
-					f.isUneven = false
-					f.active = func(time.Duration) int { return 278 }
-					f.perS = func(time.Duration) float64 { return 166_666 }
-				}
-				f.pacer.tracker.trial = &p
-				p99 := f.p99(5*s, 8*s)
-				out += fmt.Sprintf(" | %.1f %.1f L%.1f", f.waits[len(f.waits)/2].Seconds()*1e3, p99.Seconds()*1e3, f.pacer.tracker.level.Seconds()*1e3)
+	for _, c := range []struct {
+		name   string
+		change func(*fleet)
+		// most is the p99 from the fourth second to the sixth, as a share of that with no linger.
+		// If it is 1, the median must not rise either.
+		most float64
+	}{
+		{"at the target", func(*fleet) {}, 0.75},
+		{"on 4 cores of 10", func(f *fleet) { f.service = f.service * 10 / 4 }, 0.85},
+		{"on 20 cores", func(f *fleet) { f.service /= 2 }, 0.85},
+		{"with an even load", func(f *fleet) {
+			f.isUneven = false
+			f.active = func(time.Duration) int { return 278 }
+			f.perS = func(time.Duration) float64 { return 166_666 }
+		}, 0.85},
+		{"with stalls", func(f *fleet) {
+			random := rand.New(rand.NewPCG(7, 8))
+			for at := s / 50; at < 6*s; at += time.Duration(random.ExpFloat64() * 20e6) {
+				stall := time.Duration(random.ExpFloat64() * 1e6)
+				f.at(at, func() { f.busyUntil = max(f.busyUntil, f.now) + stall })
 			}
-			fmt.Println(out)
+		}, 0.85},
+		{"in a flood", func(f *fleet) { withFlood(f, 3*s, 6*s) }, 0.95},
+		{"a second after a flood", func(f *fleet) { withFlood(f, s, 3*s) }, 0.85},
+		{"with a tenth of older gateways", func(f *fleet) {
+			f.lingeringTenths = min(f.lingeringTenths, 9)
+		}, 0.8},
+		{"with mostly older gateways, nothing changes", func(f *fleet) {
+			f.lingeringTenths = min(f.lingeringTenths, 2)
+		}, 1},
+		{"off peak, nothing changes", func(f *fleet) { f.service /= 5 }, 1},
+		{"two seconds after the peak, nothing is left", func(f *fleet) {
+			f.at(2*s, func() { f.service /= 5 })
+		}, 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			var medians, p99s []time.Duration
+			for _, tenths := range []int{0, 10} {
+				f := burstyFleet()
+				f.lingeringTenths = tenths
+				c.change(f)
+				p99s = append(p99s, f.p99(4*s, 6*s))
+				medians = append(medians, f.waits[len(f.waits)/2])
+				t.Logf("with a linger of %v, the median is %v, and the p99 %v",
+					f.pacer.lingerFor(&f.tenant), f.waits[len(f.waits)/2], p99s[len(p99s)-1])
+			}
+			if share := float64(p99s[1]) / float64(p99s[0]); share > c.most {
+				t.Errorf("the p99 is %.2f of that with no linger, and not %.2f", share, c.most)
+			}
+			if c.most == 1 && medians[1] > medians[0] {
+				t.Error("the median has risen")
+			}
 		})
+	}
+}
+
+func TestAStallLeavesNoLongLingerBehind(t *testing.T) {
+	tracker := lingerTracker{level: 4 * time.Millisecond}
+	var linger time.Duration
+	for range 3 {
+		linger = tracker.step(30*time.Millisecond, 30*time.Millisecond, true)
+	}
+	if linger > 6*time.Millisecond {
+		t.Errorf("three long rounds raised the linger from 4 ms to %v", linger)
+	}
+}
+
+// A liar sends nearly all the messages until its linger is long, and then pauses.
+func TestOthersNeverLingerForALiar(t *testing.T) {
+	var p pacer
+	liar := &tenant{bucket: 1}
+	honest := &tenant{bucket: 2}
+	var longest time.Duration
+	for now := time.Millisecond; now < 4*time.Second; now += time.Millisecond {
+		var own reports
+		p.note(&own, honest, 0, 0)
+		own.noteLingering(honest, true)
+		for i := 0; i < 30 && now < 2*time.Second; i++ {
+			p.note(&own, liar, time.Second, 0)
+			own.noteLingering(liar, true)
+		}
+		p.collect(now, &own, false)
+		longest = max(longest, p.lingerFor(liar))
+		if linger := p.lingerFor(honest); linger > 0 {
+			t.Fatalf("after %v without a queue, an honest identity lingers for %v", now, linger)
+		}
+	}
+	if longest < 10*time.Millisecond {
+		t.Errorf("the lies have raised the linger only to %v", longest)
+	}
+}
+
+func TestOnlyAFullBatchThatCouldLingerMayComeEarly(t *testing.T) {
+	const ms = time.Millisecond
+	var p pacer
+	p.linger.Store(int64(4 * ms))
+	p.interval.Store(int64(5 * ms))
+	for _, c := range []struct {
+		canLinger bool
+		count     uint32
+		want      time.Duration
+	}{{true, batch.Plenty, ms}, {true, batch.Plenty - 1, 5 * ms}, {false, batch.Plenty, 5 * ms}} {
+		s := &session{Session: &fastlane.Session{WantsLingering: c.canLinger}, tenant: new(tenant)}
+		if gap := p.leastGap(s, c.count); gap != c.want {
+			t.Errorf("%+v must leave %v", c, gap)
+		}
 	}
 }

@@ -57,7 +57,7 @@ type reports [buckets]bucketReports
 type bucketReports struct {
 	// count is of all messages, and known of those that reported a delay.
 	count, known int64
-	// lingering counts the datagrams whose senders can linger.
+	// lingering counts those whose senders can linger.
 	lingering int64
 	// The sums are in nanoseconds: of the delays in the socket, of those that were reported, and of
 	// the squares of those.
@@ -95,10 +95,6 @@ func (p *pacer) intervalFor(t *tenant) time.Duration {
 		return 0
 	}
 	return p.current()
-}
-
-func (p *pacer) lingerFor(t *tenant) time.Duration {
-	return min(time.Duration(p.linger.Load()), p.intervalFor(t))
 }
 
 // note counts one report in a loop's own sums. Each delay is clipped to twice the interval plus
@@ -143,9 +139,8 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	if napping {
 		delay = max(delay-udp.NapLength, 0)
 	}
-	standing := min(delay, p.lastDelay)
 	interval := p.control(delay)
-	linger := p.tracker.step(length, delay, standing, interval, p.reports.mostlyLinger())
+	linger := p.tracker.step(length, interval, p.reports.mostlyLinger())
 	p.linger.Store(int64(linger))
 	p.interval.Store(int64(max(interval, linger)))
 	p.intervalSum += p.current()
@@ -257,9 +252,6 @@ func (s bucketReports) networkDelay() time.Duration {
 func (p *pacer) control(delay time.Duration) time.Duration {
 	interval := p.current()
 	target := (minRound + interval) / targetPart
-	if part := p.tracker.last.part; part > 0 {
-		target += time.Duration(p.linger.Load()) / time.Duration(part)
-	}
 	// Only a queue that stands for two rounds counts, as in CoDel. A pause makes a shorter one.
 	standing := min(delay, p.lastDelay)
 	p.lastDelay = delay

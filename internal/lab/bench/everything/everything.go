@@ -111,7 +111,6 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 			r.usual = report.Rows[0].Span
 			r.turn++
 		}
-		r.trials(ctx)
 		return nil
 	})
 	if result != nil {
