@@ -37,6 +37,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [where-the-time-goes](where-the-time-goes.md) | The stages of a request at the whole target, beside the limit; spells; and the flood. |
 | [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
 | [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
+| [lingering](lingering.md) | Why a batch waits from its first request, and the controller that holds that between bursts. |
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
 | [zones](zones.md) | How gateways keep to their zone, where the leader goes, and what a far site costs. |
 | [cheaper-client](cheaper-client.md) | Why callers read each other's answers, and why a retry is timed by the kernel. |
