@@ -131,6 +131,7 @@ A first row begins 2 s after the load, when the linger is probably still rising.
 ## What stands in the way
 
 - **Spells remain.** Turns with a p99 of over 100 ms came with and without a linger.
+- **The linger sinks in a spell whose queue is taken for a pause,** since the pacer does not see those requests. It should be held then.
 - **The p99 is the linger plus 5 to 15 ms,** where the simulation adds 2. We infer that the rest is loops and
   polls that wait for a core. The controller should follow any gain there without a change.
 - **A linger needs about 0.6 s of saturation to grow from zero to 5 ms,** which is 3 s of the target's bursts.

@@ -74,7 +74,8 @@ func TestOnlyASessionThatLingersIsToldTheLinger(t *testing.T) {
 		sent, want Reply
 	}{
 		{0, Reply{Interval: 5 * ms, Linger: 4 * ms}, Reply{Interval: 5 * ms}},
-		{FeatureLingering, Reply{Interval: 5 * ms, Linger: ms}, Reply{Interval: 5 * ms, Linger: ms}},
+		{FeatureLingering, Reply{Interval: 5 * ms, Linger: ms},
+			Reply{Interval: 5 * ms, Linger: ms}},
 		// A long linger must count as a long pause, which a gateway guards against.
 		{FeatureLingering, Reply{Linger: time.Hour},
 			Reply{Interval: MaxInterval, Linger: MaxInterval}},
