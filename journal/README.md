@@ -35,6 +35,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [target-load](target-load.md) | What limits 10,000 uneven gateways: a quicker pacer, prefetching, and a polled client. |
 | [load-generator](load-generator.md) | Why the generator drives its clients from an event loop, and how it measures its own lag. |
 | [where-the-time-goes](where-the-time-goes.md) | The stages of a request at the whole target, beside the limit; spells; and the flood. |
+| [spells](spells.md) | What starts a second of long waits with no fault, and what sustains it: each suspect by itself. |
 | [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
 | [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
 | [lingering](lingering.md) | Why a batch waits from its first request, and the controller that holds that between bursts. |
