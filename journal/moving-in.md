@@ -37,4 +37,7 @@ The verdict is logged, and the roll has it, so a later leader neither judges aga
 **What still gets in.** A node that counts no ranges in its first heartbeat, has reported none before it, and tells no timestamp. After a recovery, any node that tells no timestamp: it cannot be told from one
 that was forgotten, and refusing that would make a restore lose data. A first range that looks unused has a route at once, as under PD, even if its node is refused afterwards.
 
+Two ways to close the first two were rejected on reading. Keeping a node that tells nothing a newcomer while it is empty would refuse an honest one that is given ranges just before a failover,
+since the new leader's map is empty. Trusting the roll to list every node of ours fails for a node that was vetted after the last settled roll, and most clusters with such nodes keep no roll.
+
 **Tests.** `origin_test.go` in `internal/placement` and in `groupsim`, with their mutants, `TestAFloorIsReadAsPeopleTypeIt`, and `TestANewClusterBeginsAboveAnotherOracle`.

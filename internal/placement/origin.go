@@ -47,6 +47,10 @@ func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 		if !former.IsUnvetted() {
 			return nil, nil // Another heartbeat has come first.
 		}
+		// A bootstrap makes a record too, and tells of no incarnation.
+		if err := l.registry.CheckNotInherited(former, h.Stamp.Incarnation.Number); err != nil {
+			return nil, err
+		}
 		clockMillis, _ := l.member.OracleTime()
 		var record registry.Record
 		record, refusal = l.registry.Vet(m.Node(id), h.Figures, clockMillis)

@@ -12,6 +12,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		collectedGo = "internal/placement/collected.go"
 		turnedAway  = "TestANodeWhoseDataMayBeAheadIsTurnedAway"
 		outlasts    = "TestWhatVettingHasFoundOutlastsAFailoverAndARestore"
+		inherited   = "TestANodeOfAnEarlierMeridianCluster"
 		noHold      = "TestNoHoldIsSetOnASnapshotThatWasCollectedBeforeARestore"
 	)
 	for name, m := range map[string]struct{ File, Old, New, By, Says string }{
@@ -49,6 +50,22 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		"a forgotten node": {
 			File: newcomersGo, Old: "t.Generation > 1 && !record", New: "false && !record",
 			By: outlasts, Says: "brings ranges",
+		},
+		"an unvetted keeper": {
+			File: "internal/placement/roll.go", Old: " || record.IsUnvetted()", New: "",
+			By: "TestOnlyANodeThatIsLetIn", Says: "newcomers that are asked",
+		},
+		"a newcomer in the roll": {
+			File: "internal/placement/roll.go", Old: "record.Newcomer = later.Newcomer", New: "",
+			By: "TestANodeThatARestoreKnowsOnly", Says: "it is let in",
+		},
+		"an earlier cluster's node": {
+			File: newcomersGo, Old: "if !hasOnlyID ||", New: "if true || !hasOnlyID ||",
+			By: inherited, Says: "a running node is refused",
+		},
+		"an earlier cluster's node that bootstraps": {
+			File: "internal/placement/origin.go", Old: "h.Stamp.Incarnation.Number", New: "0",
+			By: inherited, Says: "the node of the bootstrap",
 		},
 		"a collected snapshot": {
 			File: "internal/placement/safepoint.go",

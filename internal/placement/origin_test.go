@@ -11,10 +11,14 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -149,6 +153,93 @@ func TestWhatVettingHasFoundOutlastsAFailoverAndARestore(t *testing.T) {
 	a.oracleTime.Store(&[2]time.Duration{2 * time.Hour, 0})
 	want(t, "node 4, once the time has passed its data",
 		a.tellData(4, 9, protocol.Node{HighestTimestamp: later}), "")
+}
+
+func TestOnlyANodeThatIsLetInIsAskedToKeepTheRoll(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	var reader placement.RollReader
+	publisher := roll.NewPublisher(leadership.Fence{Generation: 1, Term: 1}, nil)
+	// No time passes for the publisher, so it must notice each verdict at once.
+	newlyAsked := func() (nodes []uint64) {
+		state := leadership.State{Generation: 1, Records: a.Records("")}
+		state.FormatLevel = roll.FormatLevel
+		contents, err := reader.Read(state)
+		labtest.Must(t, err)
+		for i := range contents.Nodes {
+			contents.Nodes[i].IsForeign = false
+		}
+		_, calls := publisher.Step(time.Hour, state, contents)
+		for _, call := range calls {
+			nodes = append(nodes, call.Node.ID)
+		}
+		return nodes
+	}
+	want(t, "newcomers that are asked", newlyAsked(), nil)
+	a.tellData(2, 9, protocol.Node{HighestTimestamp: later})
+	want(t, "refused nodes that are asked", newlyAsked(), nil)
+	a.tellData(3, 0, protocol.Node{})
+	want(t, "accepted nodes that are asked", newlyAsked(), []uint64{3})
+}
+
+func TestANodeThatARestoreKnowsOnlyFromTheRollIsStillVetted(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	backup := a.Records("")
+	want(t, "its registration", a.put(store(7)), nil)
+	a.restore(backup)
+	want(t, "it is let in", a.tellData(7, 9, protocol.Node{HighestTimestamp: later}) == "", false)
+}
+
+func TestANodeOfAnEarlierMeridianClusterIsSentToRestore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.OriginKey, leadership.Origin{Cluster: header().ClusterId})
+	a.bootstrap()
+	backup := a.Records("")
+	needsRestore := func(_ any, refusal *pdpb.Error) bool {
+		return strings.Contains(refusal.GetMessage(), "meridian restore")
+	}
+	old := incarnation.Incarnation{Generation: 1, Number: 4, Run: 9}
+	running := pdext.Claim{Incarnation: old}
+	restarted := asking(9)
+	restarted.Above = old.Number
+	want(t, "a running node is refused", needsRestore(a.claim(store(7), running)), true)
+	want(t, "a restarted node is refused", needsRestore(a.claim(store(8), restarted)), true)
+	want(t, "the node of the bootstrap is refused",
+		needsRestore(a.beatWith(1, incarnation.Stamp{Incarnation: old})), true)
+
+	grant, refusal := a.startProcess(store(9))
+	want(t, "a new node", refusal, nil)
+	_, refusal = a.claim(store(9), pdext.Claim{Incarnation: grant.Incarnation})
+	want(t, "the new node, with its grant", refusal, nil)
+	_, refusal = a.beatWith(9, incarnation.Stamp{Incarnation: grant.Incarnation})
+	want(t, "its heartbeat", refusal, nil)
+
+	a.restore(backup)
+	_, refusal = a.claim(store(7), running)
+	want(t, "a node that a restore has forgotten", refusal, nil)
+}
+
+// Such a node numbers its own incarnations.
+func TestOurNodeMovesInFromPDWithAFloor(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.OriginKey,
+		leadership.Origin{Cluster: header().ClusterId, Timestamp: timestamp.Timestamp(earlier)})
+	a.bootstrap()
+	restarted := asking(9)
+	restarted.Above = 52000
+	_, refusal := a.claim(store(7), restarted)
+	want(t, "its registration", refusal, nil)
 }
 
 // Release 0.2.0 logged no origin, and no newcomers.

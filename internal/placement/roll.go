@@ -113,6 +113,7 @@ type rolledNode struct {
 	registry.Declared
 	Retired         bool `json:"retired,omitempty"`
 	IsCommonWitness bool `json:"common_witness,omitempty"`
+	Newcomer        bool `json:"newcomer,omitempty"`
 	TurnedAway      bool `json:"turned_away,omitempty"`
 	// MaintenanceTimes is nil in an earlier release's roll, which says nothing of maintenance.
 	MaintenanceTimes *maintenanceTimes `json:"maintenance_times,omitempty"`
@@ -165,7 +166,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 	record := n.record
 	rolled := rolledNode{
 		record.NodeRecord, record.Holder, record.Declared, record.Retired,
-		record.IsCommonWitness, record.TurnedAway,
+		record.IsCommonWitness, record.Newcomer, record.TurnedAway,
 		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
@@ -214,7 +215,7 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 			IsGone:    record.GoneForGood(),
 			IsOff:     record.SwitchedOff,
 			IsLeaving: record.Lost || record.State == rangemap.Draining,
-			IsSilent:  silences[record.ID] != 0 || isUnheard,
+			IsSilent:  silences[record.ID] != 0 || isUnheard || record.IsUnvetted(),
 			IsForeign: !record.Can(protocol.KeepsRoll),
 
 			IsInMaintenance: record.Maintenance,
@@ -298,6 +299,7 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.Declared = later.Declared
 		record.Retired = later.Retired
 		record.IsCommonWitness = later.IsCommonWitness
+		record.Newcomer = later.Newcomer
 		record.TurnedAway = later.TurnedAway
 		if later.MaintenanceTimes != nil {
 			later.MaintenanceTimes.applyTo(&record, uptime)

@@ -87,6 +87,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [off-keeper-beside-old-disk](off-keeper-beside-old-disk.md): a recovery trusted a roll, though a switched-off keeper could hide a later one.
 - [site-returns](site-returns.md): a site that was truly off for a `recover` starts again, and two groups give timestamps.
 - [early-backup-brings-lead-back](early-backup-brings-lead-back.md): after moving in, restoring two backups in turn took time back.
+- [refused-node-keeps-roll](refused-node-keeps-roll.md): nodes that were turned away became keepers, and stopped timestamps.
+- [init-takes-over-meridian-nodes](init-takes-over-meridian-nodes.md): `init --cluster-id` took over nodes that needed `restore`.
 - [suspended-only-voter](suspended-only-voter.md): `recover` replaced a suspended only voter without asking.
 - [suspended-majority-after-recover](suspended-majority-after-recover.md): a suspended majority gives old timestamps after a `recover` that asked nothing.
 - [named-keeper-beside-slow-clocks](named-keeper-beside-slow-clocks.md): a recovery that names keepers can send timestamps back under slow clocks.

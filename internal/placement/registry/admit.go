@@ -163,6 +163,10 @@ func (t *Table) Admit(
 	if t.Nodes[j.ID] == nil {
 		record.Newcomer = t.needsVetting(j)
 	}
+	number := max(j.Claim.Above, j.Claim.Incarnation.Number)
+	if err := t.CheckNotInherited(record, number); err != nil {
+		return nil, err
+	}
 	if err := j.checkDescription(record); err != nil {
 		return nil, err
 	}

@@ -11,7 +11,8 @@ import (
 
 // A node can come with data that another oracle has stamped. If that is above the cluster's
 // timestamps, reads miss it. A registration tells nothing of data, so a new node is a newcomer
-// until its first heartbeat has been vetted, and gives no range a route meanwhile.
+// until its first heartbeat has been vetted, and gives no range a route and
+// keeps no roll meanwhile.
 //
 // A node that fails is turned away, and nothing else changes. Raising the cluster's time instead
 // would let any stolen certificate move it for good.
@@ -34,6 +35,24 @@ func (t Nodes) IsUnvetted(id rangemap.NodeID) bool {
 func (t *Table) needsVetting(j Joiner) bool {
 	hasRun := j.Claim.Above != 0 || j.Claim.Incarnation.Number != 0
 	return t.Origin != nil && (t.Generation == 1 || !hasRun)
+}
+
+// CheckNotInherited refuses a node that has had the incarnation of this number under another
+// coordinator, if the operator has given only that one's cluster ID. If it was Meridian, this group
+// lacks its rules, holds and revocations, and the node would store none of this group's rolls.
+//
+// A floor lets the node in, since it may have run under PD, or have been turned away by a cluster
+// whose floor was too low. A later generation may just have forgotten the grant.
+func (t *Table) CheckNotInherited(record Record, number uint64) error {
+	hasOnlyID := t.Origin != nil && t.Origin.Cluster != 0 && t.Origin.Timestamp == 0
+	isInherited := number != 0 && record.Incarnations.Incarnation.Number == 0
+	if !hasOnlyID || !isInherited || t.Generation > 1 {
+		return nil
+	}
+	return fmt.Errorf("%w: node %d has run under an earlier coordinator, and `init --cluster-id` "+
+		"alone cannot take it over: start the members on empty directories, and run "+
+		"`meridian restore` if that was Meridian (docs/recovery.md), "+
+		"or follow docs/moving-in.md if it was PD", errRefused, record.ID)
 }
 
 // Vet judges a heartbeat of a node that IsUnvetted. It returns the node's next record, and why the
