@@ -36,6 +36,12 @@ The 17 mutants that moved tests catch died in the simulation too. The suite stil
 | `TestASeedReplaysExactly` became `TestASeedReplaysExactlyUntilGarbageIsCollected`. | **Weaker.** It failed by chance, and was right to: [a run can depart from its seed](simulated-scenes.md#what-is-left) after a collection. That is not fixed. |
 | Tests with `//suite:steady` get a third seed without pauses. | Each needs a leader that stays, for the reason that its mark gives. They had no planted pauses before either. |
 
+## The mutant of the founding floor
+
+"Founding below the old oracle" skipped the one block that set the ceiling, the clock and the lead. A later fix moved the lead out of that block, and the
+lead alone keeps timestamps above the floor while the clocks are right, so the mutant survived. It now removes the lead too, and so is the mutant that it was.
+Its test and its expected message are unchanged. Nobody else has read this change. The founding ceiling by itself has never had a mutant.
+
 ## Four changes that came with the last fixes
 
 A second reader, a model, read these and ran none.

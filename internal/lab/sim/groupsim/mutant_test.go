@@ -36,6 +36,10 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				File: leadership + "origin.go",
 				Old:  "if o.Timestamp != 0 {",
 				New:  "if false {",
+			}, {
+				File: leadership + "origin.go",
+				Old:  "if o.LeadMillis == 0 {",
+				New:  "if true {",
 			}},
 			"TestAClusterBeginsAboveItsFloorAndKeepsTime",
 			"P1|from where they should be",
