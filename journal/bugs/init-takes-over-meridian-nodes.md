@@ -1,6 +1,6 @@
 # init-takes-over-meridian-nodes: `init --cluster-id` took over nodes that needed `restore`
 
-**Status:** fixed for `--cluster-id` without a floor. With `--timestamps-above` it is a known issue, which has no test.
+**Status:** fixed. That is for `init` without a floor. With `--timestamps-above` such nodes still get in, which the README lists as a known issue without a test.
 
 **Found by** a model's [second reading](../runs/second-reading-of-the-refusals.md), on real processes.
 
