@@ -5,6 +5,9 @@ mutants and of releases, searches for a seed, and an optimizing C compiler for t
 once, or cheaply, and nothing runs before the suite but one build. These changes alone do not reach twelve
 minutes: the real processes and the quiet tests bound the schedule, and the quiet tests are as long as they were.
 
+**With the scenes in simulated time too, it took 870 s** on 32 idle cores, at 41e23461 in a fresh clone. The ordinary tests ended after 455 s, the simulations after
+607 s, and the quiet tests after 820 s. Beside other work, two earlier commits took 1,065 s and 1,849 s.
+
 ## The problem
 
 The recorded tests took 20,500 CPU-seconds, and a replay of the scheduler gave 807 s for the ordinary tests,
