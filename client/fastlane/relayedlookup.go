@@ -85,7 +85,7 @@ func SplitTicket(body []byte) (sessions []uint64, keys []byte) {
 
 // LookupTag is HMAC-SHA256 of a Lookup's whole body and its answer. In plaintext its key is empty.
 func (s *Session) LookupTag(body []byte, outcome byte, routes []byte) (tag []byte, err error) {
-	var key []byte
+	key := s.lookupKey
 	if state := stateOf(s.conn); state != nil {
 		key, err = state.ExportKeyingMaterial(lookupKeyLabel, nil, sha256.Size)
 	}

@@ -57,6 +57,8 @@ type Session struct {
 	MustProve bool
 	// in and out are the keys for the datagrams that this end receives and sends.
 	in, out seal
+	// lookupKey is set if a ticket has opened the session, and conn is then nil.
+	lookupKey []byte
 
 	conn     net.Conn
 	reader   *bufio.Reader
@@ -215,11 +217,18 @@ func (s *Session) SendInline(f Frame) {
 }
 
 // End makes Read fail, by setting a deadline in the past. The reader then closes the connection.
-func (s *Session) End() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
+func (s *Session) End() {
+	if s.HasConnection() {
+		_ = s.conn.SetDeadline(time.Unix(1, 0))
+	}
+}
 
 // queue appends a frame to unsent. It returns true if no goroutine is writing, and the caller must
 // then call flush.
 func (s *Session) queue(f Frame) (mustFlush bool) {
+	if !s.HasConnection() {
+		return false
+	}
 	if s.Charge != nil {
 		s.Charge(2 + headerSize + len(f.Body))
 	}

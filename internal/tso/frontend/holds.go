@@ -12,8 +12,8 @@ import (
 // longer. A gateway reports to its current frontend every 2 s.
 const passOnFor = 3 * time.Second
 
-// forwardFor is passOnFor for the reports of frontends, which come four times a second.
-const forwardFor = time.Second
+// forwardFor is passOnFor for the reports of frontends, which come with each announcement.
+const forwardFor = 4 * announceEvery
 
 // holds has the oldest running transactions that Check frames have named. Package gc says what
 // becomes of them.
