@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/client/address"
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
@@ -94,6 +95,6 @@ func (r *Router) pollMembers(ctx context.Context, addr string, known []string) [
 	now := time.Now()
 	r.polledAt.Store(&now)
 	r.detours.hear(answer.Header.Get(relaysHeader))
-	members, _ := parseAddrs(strings.Split(string(body), ","))
+	members, _ := address.ParseList(strings.Split(string(body), ","))
 	return members
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,7 +107,8 @@ func (c Config) check() error {
 		return errors.New("nodekit.Config needs Coordinators, a Dir and an Addr")
 	}
 	for _, addr := range append([]string{c.Addr}, c.Coordinators...) {
-		if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" {
+		host, port, err := net.SplitHostPort(addr)
+		if err != nil || host == "" || port == "" || strings.ContainsAny(addr, " \t\r\n/") {
 			return fmt.Errorf("%q in nodekit.Config is no address: give host:port", addr)
 		}
 	}

@@ -5,11 +5,8 @@ package cmdline
 
 import (
 	"fmt"
-	"net"
-	"strconv"
-	"strings"
-	"unicode"
 
+	"github.com/ledgerline/meridian/client/address"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -19,18 +16,11 @@ type AddrFlag struct {
 	Addr []string `env:"MERIDIAN_ADDR" default:"127.0.0.1:2379" placeholder:"HOST:PORT" help:"One or more members, separated by commas; by default ${default}."`
 }
 
-// AfterApply is a kong hook that checks the addresses. It accepts and drops the "http://" or
-// "https://" that users of PD's tools are used to writing.
-func (f *AddrFlag) AfterApply() error {
-	if len(f.Addr) == 0 {
-		return fmt.Errorf("--addr is empty: give a member's HOST:PORT")
-	}
-	for i, addr := range f.Addr {
-		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
-		f.Addr[i] = strings.TrimSuffix(addr, "/")
-		if err := CheckAddr("--addr", f.Addr[i]); err != nil {
-			return err
-		}
+// AfterApply is a kong hook that checks the addresses, and leaves each as HOST:PORT.
+func (f *AddrFlag) AfterApply() (err error) {
+	f.Addr, err = address.ParseList(f.Addr)
+	if err != nil {
+		return fmt.Errorf("--addr: %w", err)
 	}
 	return nil
 }
@@ -50,14 +40,8 @@ func (f LoneMemberFlag) SeedsAt(addrs []string) revoked.Seeds {
 
 // CheckAddr refuses a flag's value that is not HOST:PORT.
 func CheckAddr(flag, addr string) error {
-	host, number, err := net.SplitHostPort(addr)
-	if err == nil {
-		_, err = strconv.ParseUint(number, 10, 16)
-	}
-	isOdd := strings.ContainsAny(host, " ;,=/\"'") || strings.ContainsFunc(host, unicode.IsControl)
-	if err != nil || isOdd {
-		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379",
-			flag, addr)
+	if err := address.Check(addr); err != nil {
+		return fmt.Errorf("%s %w", flag, err)
 	}
 	return nil
 }
