@@ -3,10 +3,12 @@ package stockclient
 import (
 	"context"
 	"slices"
+	"time"
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -20,7 +22,12 @@ func Dial(
 	life context.Context, addrs []string, security pd.SecurityOption, options ...opt.ClientOption,
 ) (pd.Client, error) {
 	detour := grpc.WithChainUnaryInterceptor(new(startDetour).intercept)
-	options = append(slices.Clone(options), opt.WithGRPCDialOptions(Mark(), detour))
+	// Without a keepalive, gRPC stays for many minutes on a connection that a firewall has
+	// forgotten. It comes first, so that the caller's own replaces it.
+	alive := grpc.WithKeepaliveParams(
+		keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second})
+	options = slices.Concat([]opt.ClientOption{opt.WithGRPCDialOptions(alive)}, options)
+	options = append(options, opt.WithGRPCDialOptions(Mark(), detour))
 	client, err := pd.NewClientWithContext(life, addrs, security, options...)
 	if err != nil {
 		return nil, err

@@ -469,9 +469,11 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [second-word-not-sought](second-word-not-sought.md): a Router that started through a relay could never use the members.
 - [slow-relay-keeps-lookups](slow-relay-keeps-lookups.md): in a large fleet, lookups stayed with a slow relay for good.
 - [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
+- [spaced-addresses-are-dead-seeds](spaced-addresses-are-dead-seeds.md): the client accepted "a, b, c", and could reach only a.
 
 ## PD's and TiKV's clients
 
+- [stock-dial-has-no-keepalive](stock-dial-has-no-keepalive.md): `stockclient.Dial` stayed on a connection that a firewall had forgotten.
 - [async-batch-get-hangs](async-batch-get-hangs.md): an asynchronous `BatchGet` whose context ends can block a connection for good.
 - [empty-store-address](empty-store-address.md): new stock clients could not use a range that named a forgotten node.
 - [etcd-foreign-cluster](etcd-foreign-cluster.md): etcd's client, given only its own members, read and wrote another cluster.
