@@ -85,6 +85,8 @@ type member struct {
 	bootDir string
 	// deaf members hear no other, and no other hears them. Only deafen sets it.
 	deaf atomic.Bool
+	// slow members read slowly from the others. See slowConn.
+	slow atomic.Bool
 	// dialed is the set of connections that this member has made to the others.
 	dialed sync.Map
 	// failsOneHandover is cleared by the handover that it fails.
@@ -279,7 +281,7 @@ func (m *member) dialUnlessDeaf(dial dialFunc) dialFunc {
 			conn.Close()
 			return nil, errors.New("the member is cut off")
 		}
-		return conn, nil
+		return slowConn{conn, m}, nil
 	}
 }
 

@@ -57,8 +57,8 @@
 //
 // A leader does wait for a majority to have a position before it commits that watermark. That wait
 // is only for availability: it lets the next leader be up to date at once. A member whose disk is
-// full may therefore acknowledge from memory, and one that has just started, and is still loading
-// many routes, is not waited for.
+// full may therefore acknowledge from memory. One that is still loading many routes is not waited
+// for, and neither is one that is far behind when no other could take its place.
 //
 // Two details are easy to get wrong. A page that is not the last proves nothing, because a route
 // that changed again has moved to a later page. And a map that has evicted a range knows something

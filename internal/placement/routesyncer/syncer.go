@@ -189,7 +189,7 @@ func (s *Syncer) Members() (addrs []string, changed <-chan struct{}) {
 }
 
 // awaitSavedByMajority returns once a majority has saved a position. After majorityGrace, members
-// that are warming up count as if they had.
+// that are excused count as if they had.
 func (s *Syncer) awaitSavedByMajority(ctx context.Context, at routesync.Position) error {
 	shared := s.awaitFor(ctx, majorityGrace, func() bool {
 		return s.majority(s.saved.Covers(at), func(p *peer) bool { return p.saved.Covers(at) })
@@ -198,7 +198,7 @@ func (s *Syncer) awaitSavedByMajority(ctx context.Context, at routesync.Position
 		return nil
 	}
 	return s.await(ctx, func() bool {
-		excused := func(p *peer) bool { return p.warming || p.saved.Covers(at) }
+		excused := func(p *peer) bool { return s.isExcused(p) || p.saved.Covers(at) }
 		return s.majority(s.warming || s.saved.Covers(at), excused)
 	})
 }

@@ -65,7 +65,12 @@ func (s *Syncer) Lead(fence leadership.Fence, logged routesync.Watermark, p rout
 		syncer: s, opened: make(chan struct{}), gathered: make(chan struct{}),
 		allowedMore: make(chan struct{}), wantedMore: make(chan struct{}, 1),
 	}
-	s.withMap(func(*rangemap.Map) { t.core = s.copy.Lead(fence, logged, p) })
+	s.withMap(func(*rangemap.Map) {
+		t.core = s.copy.Lead(fence, logged, p)
+		for _, each := range s.peers {
+			each.pulledAt = time.Time{} // One of them may be the leader that has just died.
+		}
+	})
 	return t
 }
 
@@ -153,7 +158,7 @@ func (t *Term) FollowersLag() bool {
 	}
 	end := t.syncer.copy.End()
 	return !t.syncer.majority(true, func(p *peer) bool {
-		return p.warming || p.pulled.Stamp+allowed >= end.Stamp
+		return t.syncer.isExcused(p) || p.pulled.Stamp+allowed >= end.Stamp
 	})
 }
 

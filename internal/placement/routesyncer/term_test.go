@@ -67,6 +67,33 @@ func TestALeaderNoticesThatItOutrunsItsFollowers(t *testing.T) {
 	expect("with one caught up", false)
 }
 
+// In a flood both followers are far behind. To excuse them then would lose routes with the leader.
+func TestALaggardIsExcusedOnlyIfNoOtherCanTakeItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		term, b := leadBehind()
+		s := term.syncer
+		for i := range uint64(manyRanges + 1) {
+			s.copy.Map.Learn(rangemap.Range{
+				ID: 1, Term: i + 1, Replicas: []rangemap.Replica{{Node: 1}},
+			})
+		}
+		b.pulledAt = time.Now()
+		s.peers["c"].pulledAt = time.Now()
+		if s.isExcused(b) {
+			t.Error("a laggard is excused beside another follower")
+		}
+		time.Sleep(pullTimeout)
+		b.pulledAt = time.Now()
+		if !s.isExcused(b) || s.isExcused(s.peers["c"]) {
+			t.Error("the laggard that is left alone must be excused, and the silent one not")
+		}
+		b.pulled.Stamp = 1
+		if s.isExcused(b) {
+			t.Error("a follower that is near is excused")
+		}
+	})
+}
+
 type countingLock struct {
 	sync.Mutex
 	taken int

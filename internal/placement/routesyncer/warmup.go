@@ -39,6 +39,20 @@ const (
 	maxGatherTime = time.Minute
 )
 
+// isExcused says that a leader waits for no acknowledgement from a peer. The caller holds the lock.
+//
+// A follower that has been away, or whose disk is new, can be millions of changes behind. If no
+// majority is left without it, every lookup would wait until it had pulled them all. That wait
+// would buy little, since the leader's own failure would then stop the group in any case.
+func (s *Syncer) isExcused(p *peer) bool {
+	isOther := func(other *peer) bool { return other != p && other.isPulling() }
+	isFarBehind := p.isPulling() && p.pulled.Stamp+manyRanges < s.copy.End().Stamp
+	return p.warming || (isFarBehind && !s.majority(true, isOther))
+}
+
+// isPulling allows for one pull that waits for a change, and for one that takes as long to import.
+func (p *peer) isPulling() bool { return time.Since(p.pulledAt) < 2*maxPollWait }
+
 // Warming counts the members, this one included, that are known to be loading their routes.
 func (s *Syncer) Warming() (count int) {
 	s.mu.Lock()
