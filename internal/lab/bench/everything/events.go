@@ -45,6 +45,9 @@ var events = []event{
 	{name: "failover", play: (*run).failOver, needsRanges: true},
 	{name: "cold-start", play: (*run).startCold, needsRanges: true},
 	{name: "dead-zone", play: (*run).loseZone, needsRanges: true, needsCores: true},
+	{name: "zone-return", play: (*run).returnZone, needsRanges: true, needsCores: true},
+	{name: "member-wiped", play: (*run).wipeMember, needsRanges: true},
+	{name: "wiped-then-failover", play: (*run).wipeThenFailOver, needsRanges: true},
 }
 
 // Events names the events for a group with so many relays. Each fault of package failover is one.
@@ -221,7 +224,11 @@ func (r *run) loseZone(ctx context.Context, row *Row) error {
 
 // awaitRoutes waits until the route of each range names that node as its leader, or any for 0.
 func (r *run) awaitRoutes(ctx context.Context, leaders map[int]uint64) error {
-	c, err := dialGRPC(ctx, r, r.Group.Members[0])
+	return r.awaitRoutesAt(ctx, r.Group.Members[0], leaders)
+}
+
+func (r *run) awaitRoutesAt(ctx context.Context, at *cluster.Node, leaders map[int]uint64) error {
+	c, err := dialGRPC(ctx, r, at)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,95 @@
+package everything
+
+// These events time the routes when a member, or a zone, comes back.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/bench/load"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+// leastRouteBytes is below what a made-up route takes in a member's file.
+const leastRouteBytes = 50
+
+// replaceDisk starts a follower again with an empty disk.
+func (r *run) replaceDisk(ctx context.Context) (leader, follower *cluster.Node, err error) {
+	leader, _, err = r.Leader(ctx, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	follower = cluster.Except(r.Group.Members, leader)[0]
+	if err := follower.Wipe(); err != nil {
+		return nil, nil, err
+	}
+	return leader, follower, follower.Start()
+}
+
+// awaitRefilled returns once a member has all routes, both on its disk and in its memory.
+func (r *run) awaitRefilled(ctx context.Context, member *cluster.Node) error {
+	for machine.Sleep(ctx, lookEvery) {
+		file, err := os.Stat(filepath.Join(member.DataDir(), "routes"))
+		if err == nil && file.Size() >= leastRouteBytes*int64(r.Nodes.Ranges) {
+			return r.AwaitWarm(ctx)
+		}
+	}
+	return errors.Join(errors.New("the member has not saved all routes"), context.Cause(ctx))
+}
+
+// wipeMember times a follower with an empty disk until it has all routes.
+func (r *run) wipeMember(ctx context.Context, row *Row) error {
+	_, follower, err := r.replaceDisk(ctx)
+	if err == nil {
+		err = r.awaitRefilled(ctx, follower)
+	}
+	if err != nil {
+		return err
+	}
+	row.addTimeSince("has all routes after", row.from)
+	return r.awaitWarm(ctx)
+}
+
+// wipeThenFailOver replaces a follower's disk, and kills the leader a second after that follower
+// has begun to vote again.
+func (r *run) wipeThenFailOver(ctx context.Context, row *Row) error {
+	leader, follower, err := r.replaceDisk(ctx)
+	if err == nil {
+		err = r.Group.Settle(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	machine.Sleep(ctx, time.Second)
+	row.addTimeSince("leader killed after", row.from)
+	killed := time.Now()
+	leader.Kill()
+	survivor := cluster.Except(r.Group.Members, leader, follower)[0]
+	if err := r.awaitRoutesAt(ctx, survivor, map[int]uint64{r.Nodes.Ranges - 1: 0}); err != nil {
+		return err
+	}
+	row.addTimeSince("routes after", killed)
+	if err := r.Group.Start(ctx); err != nil {
+		return err
+	}
+	if err := r.awaitRefilled(ctx, follower); err != nil {
+		return err
+	}
+	return r.awaitWarm(ctx)
+}
+
+// returnZone is loseZone, but its row covers the zone's return.
+func (r *run) returnZone(ctx context.Context, row *Row) error {
+	if err := r.loseZone(ctx, row); err != nil {
+		return err
+	}
+	lost := load.Sum(load.Between(r.Timeline.All(), row.from, row.to))
+	row.add("worst lookup while lost", lost.RouteWorstMs, "ms")
+	row.from = row.to
+	row.to = time.Now().Add(load.MomentLength)
+	return r.waitUntil(ctx, row.to)
+}
