@@ -68,6 +68,5 @@ majority, `--off-by`, or `--disk-lost`. None showed its bug. One could not finis
 
 ## What is left
 
-- A silent minority that has most of the votes, such as the only voter just after a recovery, is replaced unasked by an unattended recovery ([`recover` asks](bugs/suspended-only-voter.md)). If it was suspended with
-  its clocks, it can serve for 30 s more. To ask would cost an operator after ordinary power cuts. [The promises](../docs/promises.md) list it.
+- Unattended recoveries were at first exempt from counting votes. [They no longer are](bugs/learners-replace-suspended-voter.md).
 - Nothing enforces that the named members are emptied.

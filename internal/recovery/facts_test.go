@@ -1,10 +1,14 @@
 package recovery
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -48,6 +52,31 @@ func TestOnlyMostMembersAndEnoughKeepersRecoverUnasked(t *testing.T) {
 		if !strings.HasSuffix(fmt.Sprint(err), "add --switched-off a,b") {
 			t.Errorf("with %q named, a minority ends with: %v", named, err)
 		}
+	}
+}
+
+// Member a may have sent the entry, lost it in a crash, and gone on as the only voter.
+func TestAPromotionThatMayNotBeCommittedGivesNoVote(t *testing.T) {
+	k := asking(t, 3, "b", "c")
+	promoted := slices.Clone(members)
+	promoted[2].Learner = true
+	before := slices.Clone(promoted)
+	before[1].Learner = true
+	promotion, err := json.Marshal(leadership.Command{Members: promoted})
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.Members["c:1"].Log.Base.Members = before
+	log := &k.Members["b:1"].Log
+	log.Base.Members = before
+	index := log.Base.Index + 1
+	log.Entries = []*pb.Entry{{Index: &index, Term: &log.Base.IndexTerm, Data: promotion}}
+	if _, err := k.Recovery(); fmt.Sprint(missingIn(err).SwitchedOff) != "[a]" {
+		t.Errorf("the only voter is not asked for: %v", err)
+	}
+	log.Commit = index
+	if _, err := k.Recovery(); err != nil {
+		t.Errorf("one voter of two is asked for: %v", err)
 	}
 }
 

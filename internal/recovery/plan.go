@@ -114,6 +114,7 @@ func (s Survey) Recovery() (Plan, error) {
 			"no member that answers has a log: start one that has, or use `meridian restore`")
 	}
 	last := best.Log.Last()
+	s.committedVoters = best.Log.StateAt(best.Log.Commit).Members.Voters()
 	return s.plan(last, last.Members, "the log of member "+best.Status.Name)
 }
 

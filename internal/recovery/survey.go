@@ -56,6 +56,8 @@ type Survey struct {
 	// that must have been promised, or 0 if that has yet to be chosen.
 	isRestore bool
 	promised  uint64
+	// committedVoters are those of the last list that the plan's log knows to be committed.
+	committedVoters leadership.Members
 	// failedCalls says, by address, why a keeper did not make it when it was last asked.
 	failedCalls map[string]error
 }

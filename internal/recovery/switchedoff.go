@@ -118,17 +118,19 @@ func (s Survey) checkSwitchedOff(
 	return !s.isRestore && (c.IsConclusive || len(members) < 3), nil
 }
 
-// silentAreFew says that the silent members are a minority. Even that can have most votes, as while
-// a group grows, and a generation begins with one voter, which no older log shows. An unattended
-// recovery goes on all the same, since ordinary power cuts must need no operator.
+// silentAreFew says that the silent members are a minority, and have at most half of the votes. A
+// minority can have more, as while a group grows. A generation begins with one voter, which no
+// older log shows. And a list of voters that is not known to be committed may have been dropped.
 func (s Survey) silentAreFew(state leadership.State, c rollCall) bool {
-	voters := state.Members.Voters()
-	silent := slices.DeleteFunc(slices.Clone(voters), func(m leadership.Member) bool {
-		return s.answerOf(m, state.Cluster) != nil
-	})
-	mayHaveMostVotes := 2*len(silent) > len(voters) ||
+	haveMostOf := func(voters leadership.Members) bool {
+		silent := slices.DeleteFunc(slices.Clone(voters), func(m leadership.Member) bool {
+			return s.answerOf(m, state.Cluster) != nil
+		})
+		return 2*len(silent) > len(voters)
+	}
+	mayHaveMostVotes := haveMostOf(state.Members.Voters()) || haveMostOf(s.committedVoters) ||
 		state.Generation < c.newest.Version.Fence.Generation
-	return s.checkMostSurvive(state, c) == nil && (s.Unattended || !mayHaveMostVotes)
+	return s.checkMostSurvive(state, c) == nil && !mayHaveMostVotes
 }
 
 // ifMembersReturn is empty if the keepers' promises keep the old members from serving again.

@@ -89,6 +89,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [early-backup-brings-lead-back](early-backup-brings-lead-back.md): after moving in, restoring two backups in turn took time back.
 - [refused-node-keeps-roll](refused-node-keeps-roll.md): nodes that were turned away became keepers, and stopped timestamps.
 - [init-takes-over-meridian-nodes](init-takes-over-meridian-nodes.md): `init --cluster-id` took over nodes that needed `restore`.
+- [learners-replace-suspended-voter](learners-replace-suspended-voter.md): learners recovered by themselves beside suspended voters, which then gave old timestamps.
 - [suspended-only-voter](suspended-only-voter.md): `recover` replaced a suspended only voter without asking.
 - [suspended-majority-after-recover](suspended-majority-after-recover.md): a suspended majority gives old timestamps after a `recover` that asked nothing.
 - [named-keeper-beside-slow-clocks](named-keeper-beside-slow-clocks.md): a recovery that names keepers can send timestamps back under slow clocks.

@@ -11,6 +11,6 @@ When the voter woke, its timestamps were two minutes behind those already given.
 
 **Fix.** `recover` also asks for the silent members if they have most votes in the best log, or if no survivor's log is of the roll's generation, which began with one voter.
 
-**What is left.** An unattended recovery cannot ask, and is unchanged. It needs a complete log, so the gap is from when the learners have caught up until they vote. The README lists that.
+**What is left.** Nothing. Unattended recoveries were exempt at first, which was [a bug of its own](learners-replace-suspended-voter.md).
 
 **Tests.** `TestASuspendedOnlyVoterMustBeNamed` in `groupsim`, with a mutant for each of the two conditions.

@@ -8,7 +8,7 @@ counter for lost or doubled commits. The operator was a script that added just t
 
 | what | how it showed | now |
 |---|---|---|
-| [A suspended only voter is replaced unasked](../bugs/suspended-only-voter.md) | Old timestamps in the simulator. On real processes, `recover` asked nothing about a recovered member that was off. | Fixed for `recover`. A known issue for unattended recoveries. |
+| [A suspended only voter is replaced unasked](../bugs/suspended-only-voter.md) | Old timestamps in the simulator. On real processes, `recover` asked nothing about a recovered member that was off. | Fixed for `recover`, and [later](../bugs/learners-replace-suspended-voter.md) for unattended recoveries. |
 | [Two restores take time back after moving in](../bugs/early-backup-brings-lead-back.md) | In the simulator. A real run of 3 minutes did not show it, since a lead only begins to shrink after 5. | Fixed. |
 | `--ignore-store` for three keepers of five, and the old site returns behind a cut link | The old group served within 2 s if its members kept their disks, against the refusal's words. Emptied, they gave nothing for 70 s. | A known issue. The refusal now also covers members that joined since. |
 | Nodes that are turned away become keepers | Three such nodes were a cluster's only ones, and refused its roll. Timestamps stopped within 45 s. That cluster had reused the ID of one that Meridian had served, which the manual forbids. | [Fixed](../bugs/refused-node-keeps-roll.md). |

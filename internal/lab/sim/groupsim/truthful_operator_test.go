@@ -1,6 +1,7 @@
 package groupsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -102,5 +103,53 @@ func TestASuspendedOnlyVoterMustBeNamed(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// After a recovery the members get their votes one by one. Those that have most of them are
+// suspended, and the others have complete logs, and hear every keeper.
+func TestLearnersDoNotRecoverByThemselvesBesideSuspendedVoters(t *testing.T) {
+	for _, c := range []struct{ voters, members int }{{1, 3}, {2, 5}} {
+		t.Run(fmt.Sprint(c.voters, " of ", c.members), func(t *testing.T) {
+			playWithRoll(t, c.members, 5, func(s scene) {
+				const suspension = 2 * time.Minute
+				voters := s.Members[:c.voters]
+				learners := s.Members[c.voters:]
+				s.growTo(voters, learners)
+				s.part(voters, nil)
+				for _, m := range voters {
+					m.Freeze(suspension, true)
+					m.WallOffset = -suspension
+				}
+				s.recoverUnattended()
+				s.Run(suspension + 30*time.Second)
+				if s.Violations() == nil {
+					s.part(nil, nil)
+					s.mustServe(longestRecovery)
+				}
+			})
+		})
+	}
+}
+
+// growTo leaves a new generation with these voters. It returns as soon as a learner has their log.
+func (s scene) growTo(voters, learners []*Member) {
+	for _, m := range s.Members[1:] {
+		m.Reboot()
+	}
+	s.Run(5 * time.Second)
+	if err := s.outcomeOf(recoveryRun{asked: voters[0]}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.powerCut(voters[1:]...)
+	s.Run(7 * time.Second)
+	s.mustServe(5 * time.Second)
+	generation := voters[0].node.State().Generation
+	s.powerCut(learners...)
+	s.RunUntil(10*time.Second, func() bool {
+		return learners[0].SaveDisk().Last().Generation == generation
+	})
+	if listed := learners[0].SaveDisk().Last().Members; len(listed.Voters()) != len(voters) {
+		s.t.Fatalf("the voters are %s, so this shows nothing", listed.Voters())
 	}
 }
