@@ -75,7 +75,8 @@ func cutPowerAndMissZone(l *lab) {
 	l.hold(selfRecovery, "a zone stays away after a power cut")
 	if !l.operate(10*second, "timestamp") {
 		l.noteRecovery()
-		l.insist("recover --yes --switched-off %s,%d,%d%s", member, nodes[0], nodes[1], offByNow())
+		l.insist("recover --yes --disk-lost %s,later-members --switched-off %d,%d%s",
+			member, nodes[0], nodes[1], offByNow())
 		for _, id := range nodes {
 			l.insist("node remove --yes %d", id)
 		}

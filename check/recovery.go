@@ -169,6 +169,8 @@ func recoverAndReturn(l *lab) {
 
 var switchedOffFlag = regexp.MustCompile(`--switched-off[ =]([a-z0-9]+(?:,[a-z0-9]+)*)`)
 
+var membersLostFlag = regexp.MustCompile(` --disk-lost (?:[a-z0-9]+,)*later-members`)
+
 // ignoring has a recovery do without storage nodes that are most keepers, and that will return.
 func ignoring(nodes []*machine) (flags string) {
 	each(nodes, func(m *machine) { flags += " --ignore-store " + m.addr() })
@@ -182,10 +184,13 @@ func diskLost(ids string) string { return " --disk-lost " + strings.ReplaceAll(i
 func offByNow() string { return " --off-by " + time.Now().Format(time.RFC3339) }
 
 // naming returns a command line with the machines that its refusal asks to have switched off, and
-// with the time if it asks for that.
+// with the time and the members' disks if it asks for those. It gives up no storage node's disk.
 func naming(line, refusal string) string {
 	if strings.Contains(refusal, "--off-by") {
 		line += offByNow()
+	}
+	if lost := membersLostFlag.FindString(refusal); lost != "" {
+		line += lost
 	}
 	asked := switchedOffFlag.FindAllStringSubmatch(refusal, -1)
 	if len(asked) == 0 {

@@ -31,7 +31,8 @@ in most runs of `recover`, and that with half of the keepers off, one must start
 We had guessed that this closes the matter. `spec/keepers.pml` found that it does not if the keepers that answer were removed one at a time, and still
 run: they are most of an old list, and the old group needs none of them. A keeper with an old disk does the same. Nor does the rule help without a roll, or
 where the keepers are ignored. What always helps is that the old members never start on their disks again. So whenever the latest roll may be missing, the
-refusal asks for that as part of `--switched-off`, and the command's last words no longer advise starting them as they are.
+refusal asks for that, and the command's last words no longer advise starting them as they are. It first did so as part of `--switched-off`, which
+[was not enough](bugs/old-members-return.md), and now asks for `--disk-lost`.
 
 `--ignore-store` lifts the refusal for the nodes that it names. It must, since all nodes may share a stolen certificate, and giving their disks up would be a lie.
 
@@ -69,4 +70,4 @@ majority, `--off-by`, or `--disk-lost`. None showed its bug. One could not finis
 ## What is left
 
 - Unattended recoveries were at first exempt from counting votes. [They no longer are](bugs/learners-replace-suspended-voter.md).
-- Nothing enforces that the named members are emptied.
+- Nothing can check that the members in `--disk-lost` are emptied, just as with any other statement.

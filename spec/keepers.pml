@@ -44,6 +44,15 @@ bit nothingIsMissed = true, someWitnessKnows = true, oldGroupCannotReturn = true
 #else
 #define HEARS_MOST(v, list, set) (COUNTED(v, list) == 0 || !SETTLES(v, list, ALL & ~(set)))
 #endif
+#ifdef OLD_OFF_SUFFICES
+#define MEMBERS_MAY_RETURN (!hasOldKeeper)
+#elif defined(OLD_NAMES_SUFFICE)
+#define MEMBERS_MAY_RETURN ((answered & gone) == 0 && !hasOldKeeper)
+#else
+/* One old keeper is outlasted only if none is given up, as above. */
+#define MEMBERS_MAY_RETURN (!(hasOldKeeper && gone != 0) && \
+	(BOTH(newest, SUFFICE, answered) || ((answered & gone) == 0 && !hasOldKeeper)))
+#endif
 #define SHOW(v, list, set) IS_MAJORITY(COUNTED(v, set), list)
 
 /* The roll is committed on two members, and the other is called laggard. */
@@ -87,8 +96,9 @@ inline tryRecovery() {
 	fi;
 	/* The silent keepers store no promise, and return with the old members. Unless their disks are
 	   given up, `recover` goes on only if it hears most keepers. An old disk, or a keeper that was
-	   removed and still runs, can defeat that, so it also asks that the old members be emptied. */
-	WHEN(BOTH(newest, HEARS_MOST, answered) && (answered & gone) == 0 && !hasOldKeeper)
+	   removed and still runs, can defeat that. So unless enough keepers answer, the silent members'
+	   disks must be given up too, and then nobody returns. */
+	WHEN(BOTH(newest, HEARS_MOST, answered) && MEMBERS_MAY_RETURN)
 		REQUIRE(oldGroupCannotReturn, !BOTH(published, SERVE_AFTER_RESTART, ALL & ~answered & ~off))
 	END
 }

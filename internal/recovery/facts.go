@@ -3,8 +3,8 @@ package recovery
 // A recovery goes on unasked only if it hears most members and enough keepers. Otherwise it lacks
 // facts that no machine in reach has, and asks the operator for all of them in one refusal:
 //
-//   - That the silent machines are off, and that the silent keepers cannot serve the old group
-//     again (switchedoff.go).
+//   - That the silent machines are off, and that their disks cannot bring the old group back
+//     (switchedoff.go).
 //   - A time by which the old group had stopped (offby.go).
 //   - That the operator's own certificate has not been revoked (caller.go).
 //   - That a ban is true, if only one certificate reports it (banned.go).
@@ -13,6 +13,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -25,6 +26,8 @@ type MissingFactsError struct {
 	SwitchedOff []string
 	// DiskLost are the keepers that must be started, or added to Orders.DiskLost.
 	DiskLost []uint64
+	// MembersLost must be added to Orders.MembersLost.
+	MembersLost []string
 	// NeedsTime says that Orders.OffByMillis is missing, or does not fit the evidence.
 	NeedsTime bool
 	// questions each say what is in doubt, and how to settle it.
@@ -48,8 +51,8 @@ func (e *MissingFactsError) Error() string {
 	if len(e.SwitchedOff) > 0 {
 		flags += " --switched-off " + strings.Join(e.SwitchedOff, ",")
 	}
-	if len(e.DiskLost) > 0 {
-		flags += " --disk-lost " + strings.Join(texts(e.DiskLost), ",")
+	if lost := slices.Concat(e.MembersLost, texts(e.DiskLost)); len(lost) > 0 {
+		flags += " --disk-lost " + strings.Join(lost, ",")
 	}
 	if e.NeedsTime {
 		flags += " --off-by '" + OffByLayout + "'"

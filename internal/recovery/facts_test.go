@@ -85,7 +85,7 @@ func TestOneRefusalAsksForEveryFact(t *testing.T) {
 	k.Nodes["1"].Banned = []rangemap.NodeID{8}
 	_, err := k.Recovery()
 	for _, asked := range []string{
-		"add --switched-off a,b,2,3 --disk-lost 2,3 --off-by '" + OffByLayout + "'",
+		"add --switched-off a,b,2,3 --disk-lost a,b,later-members,2,3 --off-by '" + OffByLayout,
 		"the member at c:1", "--given-up",
 	} {
 		if !strings.Contains(fmt.Sprint(err), asked) {
@@ -94,7 +94,7 @@ func TestOneRefusalAsksForEveryFact(t *testing.T) {
 	}
 	k.Orders = Orders{
 		SwitchedOff: missingIn(err).SwitchedOff, DiskLost: []rangemap.NodeID{2, 3},
-		OffByMillis: now, GivenUp: []rangemap.NodeID{8},
+		MembersLost: missingIn(err).MembersLost, OffByMillis: now, GivenUp: []rangemap.NodeID{8},
 	}
 	if _, err := k.Recovery(); err != nil {
 		t.Errorf("it asks again: %v", err)
@@ -120,8 +120,33 @@ func TestKeepersThatCouldServeTheOldGroupAreAskedFor(t *testing.T) {
 		if got := fmt.Sprint(missingIn(err).DiskLost); got != c.want {
 			t.Errorf("%s: the disks %s are asked for: %v", name, got, err)
 		}
-		if !strings.Contains(err.Error(), "start again only on empty directories") {
+		if fmt.Sprint(missingIn(err).MembersLost) != "[a b later-members]" {
 			t.Errorf("%s: the refusal is %v", name, err)
+		}
+	}
+}
+
+// Keeper 3 is silent, so a later roll may have other keepers and other members.
+func TestWithoutTheLatestRollEverySilentMembersDiskIsAskedFor(t *testing.T) {
+	for _, c := range []struct{ survivors, lost, says string }{
+		{"c", "", "add --disk-lost a,b,later-members"},
+		{"c", "a later-members", "add --disk-lost b"},
+		{"c", "a b", "add --disk-lost later-members"},
+		{"a b c", "", "add --disk-lost later-members"},
+		{"c", "a b:1 later-members", "<nil>"},
+		{"c", "a b c later-members", "check which machines you have stopped"},
+		{"c", "a b later", "to see whom to name"},
+	} {
+		survivors := strings.Fields(c.survivors)
+		k := asking(t, 2, survivors...)
+		k.Orders = Orders{
+			SwitchedOff: []string{"3"}, MembersLost: strings.Fields(c.lost), OffByMillis: now,
+		}
+		if len(survivors) == 1 {
+			k.SwitchedOff = append(k.SwitchedOff, "a", "b")
+		}
+		if _, err := k.Recovery(); !strings.HasSuffix(fmt.Sprint(err), c.says) {
+			t.Errorf("with %q given up, the disks are not asked for rightly: %v", c.lost, err)
 		}
 	}
 }

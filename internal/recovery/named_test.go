@@ -13,7 +13,7 @@ func besideNamedKeeper(t *testing.T, isRestore bool) (*keepers, func() (Plan, er
 	k.protect(t, backup.Records)
 	if !isRestore {
 		k.survive(members, "b", "c")
-		k.SwitchedOff = []string{"a"}
+		k.MembersLost = []string{"a", LaterMembers}
 	}
 	k.Nodes["3"] = nil
 	delete(k.Holders, "3")

@@ -416,7 +416,7 @@ func (s Survey) weighMembers(p *Plan, e *evidence) {
 			e.clockMillis = max(e.clockMillis, m.ClockMillis)
 		}
 	}
-	if len(silent) > 0 && len(s.SwitchedOff) > 0 {
+	if len(silent) > 0 && len(s.SwitchedOff)+len(s.MembersLost) > 0 {
 		p.caveat("No answer from the members at %s. If those that you have named are only cut "+
 			"off, they may go on serving the clients that can reach only them, and the two "+
 			"groups' timestamps are then out of order. Make sure that they are stopped.",

@@ -42,6 +42,7 @@ var (
 func nodes(memories ...*pdext.RecoveryInfo) Survey {
 	s := Survey{Nodes: map[string]*pdext.RecoveryInfo{}}
 	s.SwitchedOff = []string{"a", "b", "c"}
+	s.MembersLost = []string{"a", "b", "c", LaterMembers}
 	s.OffByMillis = now
 	for i, m := range memories {
 		s.Nodes[string(rune('1'+i))] = m
@@ -129,7 +130,7 @@ func TestARecoveryTakesTheBestLogAndTheClockThatASurvivorKept(t *testing.T) {
 		}
 	}
 	p, err := Survey{
-		Orders: Orders{SwitchedOff: []string{"c"}, OffByMillis: now},
+		Orders: Orders{MembersLost: []string{"c", LaterMembers}, OffByMillis: now},
 		Members: map[string]*leadership.RecoveryInfo{
 			"a:1": survivor("a", 10, now+hour),
 			"b:1": survivor("b", 20, 0),
@@ -267,7 +268,8 @@ func TestARestoreRemembersTheMembersThatWereRemoved(t *testing.T) {
 	shrunk.Lists = []string{"back=old:4,gone=old:3,x=old:1,y=old:2", shrunk.Members.String()}
 	moved, _ := leadership.ParseMembers("back=new:4,x=new:1")
 	s := nodes()
-	s.SwitchedOff = shrunk.Members.Addrs()
+	s.SwitchedOff = nil
+	s.MembersLost = append(shrunk.Members.Addrs(), LaterMembers)
 	p, err := s.Restoration(shrunk, moved, now)
 	if err != nil {
 		t.Fatal(err)

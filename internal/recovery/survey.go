@@ -77,6 +77,9 @@ type Orders struct {
 	// DiskLost are storage nodes whose disks the operator gives up, with any rebuild that only they
 	// know of. They count as switched off too.
 	DiskLost []rangemap.NodeID
+	// MembersLost are members that the operator knows will never start on their present disks, and
+	// perhaps LaterMembers. They count as switched off too.
+	MembersLost []string
 	// OffByMillis is a Unix time by which the operator knows the old group to have stopped, or 0.
 	OffByMillis int64
 	// Caller is nil unless the certificate that asks for the recovery might have been revoked.

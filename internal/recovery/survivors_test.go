@@ -21,6 +21,7 @@ func (k *keepers) survive(group leadership.Members, names ...string) {
 	state.Records = maps.Clone(k.records)
 	state.Records = roll.Inherit(state, k.roll, nil)
 	k.SwitchedOff = nil
+	k.MembersLost = nil
 	k.Members = map[string]*leadership.RecoveryInfo{}
 	for _, m := range group {
 		k.Members[m.Addr] = nil

@@ -14,6 +14,10 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
+// LaterMembers stands, in Orders.MembersLost, for any member that has joined since the latest list
+// in reach. Nobody here knows their names, or whether there are any.
+const LaterMembers = "later-members"
+
 // namesNode says whether the operator has named a storage node.
 func (o Orders) namesNode(id uint64) bool {
 	return slices.Contains(o.SwitchedOff, strconv.FormatUint(id, 10)) || o.givesUpDisk(id)
@@ -26,7 +30,11 @@ func (o Orders) givesUpDisk(id uint64) bool {
 // namesMember says whether the operator has named a member. A name that is a number is taken for a
 // storage node's ID, so such a member goes by its address.
 func (o Orders) namesMember(m leadership.Member) bool {
-	return slices.Contains(o.SwitchedOff, nameOf(m)) || slices.Contains(o.SwitchedOff, m.Addr)
+	return isAmong(o.SwitchedOff, m) || isAmong(o.MembersLost, m)
+}
+
+func isAmong(names []string, m leadership.Member) bool {
+	return slices.Contains(names, nameOf(m)) || slices.Contains(names, m.Addr)
 }
 
 func nameOf(m leadership.Member) string {
@@ -91,8 +99,8 @@ func (s Survey) checkSwitchedOff(
 	var names []string
 	if len(unnamed) > 0 && !stopsByItself {
 		p.missing.ask("The old members (%s) may be suspended, or serving where this machine "+
-			"cannot see it: start them, or make sure that they are switched off%s",
-			list(unnamed), c.ifMembersReturn())
+			"cannot see it: start them, or make sure that they are switched off",
+			list(unnamed))
 		names = unnamed
 	}
 	if len(c.Missing) > 0 {
@@ -103,6 +111,9 @@ func (s Survey) checkSwitchedOff(
 	}
 	if len(names) > 0 {
 		p.missing.SwitchedOff = slices.Concat(s.SwitchedOff, names)
+	}
+	if !c.missesNoRoll() {
+		s.askForMembersDisks(p, members, state.Cluster)
 	}
 	// A keeper that is off stores no promise, and may come back. Unless most have promised, the
 	// others could then serve the old group, or pass their roll off as the last to the next run.
@@ -133,13 +144,26 @@ func (s Survey) silentAreFew(state leadership.State, c rollCall) bool {
 	return s.checkMostSurvive(state, c) == nil && !mayHaveMostVotes
 }
 
-// ifMembersReturn is empty if the keepers' promises keep the old members from serving again.
-// Otherwise those may have no roll, or a later one whose keepers nobody here knows of.
-func (c rollCall) ifMembersReturn() string {
-	if c.missesNoRoll() {
-		return ""
+// askForMembersDisks is for a recovery whose keepers' promises may not bind the old group. That may
+// have no roll, or a later one with other keepers and other members. So it would serve again if its
+// members started, and that they are off now is not enough.
+func (s Survey) askForMembersDisks(p *Plan, members leadership.Members, cluster uint64) {
+	var names []string
+	for _, m := range members {
+		if s.survivor(m, cluster) == nil && !isAmong(s.MembersLost, m) {
+			names = append(names, nameOf(m))
+		}
 	}
-	return ", and start again only on empty directories, like any member that has joined since"
+	if !slices.Contains(s.MembersLost, LaterMembers) {
+		names = append(names, LaterMembers)
+	}
+	if len(names) > 0 {
+		p.missing.ask("No roll in reach would keep the old group from giving timestamps beside "+
+			"the new one: make sure that no member that is silent now ever starts on its present "+
+			"disk, as by emptying its directory (%s stands for any that have joined unknown to "+
+			"the machines that answer)", LaterMembers)
+		p.missing.MembersLost = names
+	}
 }
 
 // explain is empty if the missing keepers are all silent.
@@ -166,7 +190,8 @@ func (s Survey) checkNames(state leadership.State, members leadership.Members) e
 	if s.promised != 0 {
 		return nil // The first survey has been checked, and the old group has been ended since.
 	}
-	names := slices.Clone(s.SwitchedOff)
+	names := slices.Concat(s.SwitchedOff, s.MembersLost)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == LaterMembers })
 	for _, id := range s.DiskLost {
 		names = append(names, fmt.Sprint(id))
 	}

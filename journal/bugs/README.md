@@ -85,6 +85,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [expired-signer-forgets-revocation](expired-signer-forgets-revocation.md): a restore after the members' certificates had expired forgot a saved revocation.
 - [hold-of-collected-snapshot](hold-of-collected-snapshot.md): after a restore, `gc hold` accepted a snapshot that had been collected.
 - [off-keeper-beside-old-disk](off-keeper-beside-old-disk.md): a recovery trusted a roll, though a switched-off keeper could hide a later one.
+- [old-members-return](old-members-return.md): members that were truly off start on their disks after a recovery that heard too few keepers, and two groups give timestamps.
 - [site-returns](site-returns.md): a site that was truly off for a `recover` starts again, and two groups give timestamps.
 - [early-backup-brings-lead-back](early-backup-brings-lead-back.md): after moving in, restoring two backups in turn took time back.
 - [refused-node-keeps-roll](refused-node-keeps-roll.md): nodes that were turned away became keepers, and stopped timestamps.

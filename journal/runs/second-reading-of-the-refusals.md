@@ -10,7 +10,7 @@ counter for lost or doubled commits. The operator was a script that added just t
 |---|---|---|
 | [A suspended only voter is replaced unasked](../bugs/suspended-only-voter.md) | Old timestamps in the simulator. On real processes, `recover` asked nothing about a recovered member that was off. | Fixed for `recover`, and [later](../bugs/learners-replace-suspended-voter.md) for unattended recoveries. |
 | [Two restores take time back after moving in](../bugs/early-backup-brings-lead-back.md) | In the simulator. A real run of 3 minutes did not show it, since a lead only begins to shrink after 5. | Fixed. |
-| `--ignore-store` for three keepers of five, and the old site returns behind a cut link | The old group served within 2 s if its members kept their disks, against the refusal's words. Emptied, they gave nothing for 70 s. | A known issue. The refusal now also covers members that joined since. |
+| `--ignore-store` for three keepers of five, and the old site returns behind a cut link | The old group served within 2 s if its members kept their disks, against the refusal's words. Emptied, they gave nothing for 70 s. | [Fixed](../bugs/old-members-return.md). |
 | Nodes that are turned away become keepers | Three such nodes were a cluster's only ones, and refused its roll. Timestamps stopped within 45 s. That cluster had reused the ID of one that Meridian had served, which the manual forbids. | [Fixed](../bugs/refused-node-keeps-roll.md). |
 | `init --cluster-id` beside the running nodes of a cluster that Meridian had served | The new group took them over, and their data was read and written. They stored no roll, so the timestamps' time stood still within 40 s, under DEGRADED. | [Fixed](../bugs/init-takes-over-meridian-nodes.md) unless a floor is given too. |
 | An observer's certificate, used for timestamps | It is refused, but with "expected fast lane version 2, got 84", since the refusal is in HTTP. | Not changed. |

@@ -66,6 +66,8 @@ type Recover struct {
 	SwitchedOff []string `json:"switched_off,omitempty"`
 	// DiskLost are the storage nodes whose disks the operator knows to be gone for good.
 	DiskLost []rangemap.NodeID `json:"disk_lost,omitempty"`
+	// MembersLost are the members that the operator knows will never start on their present disks.
+	MembersLost []string `json:"members_lost,omitempty"`
 	// OffByMillis is a Unix time by which the operator knows the old group to have stopped.
 	OffByMillis int64 `json:"off_by_ms,omitempty"`
 }

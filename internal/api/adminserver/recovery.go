@@ -77,7 +77,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	orders := recovery.Orders{
 		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
 		SwitchedOff: request.SwitchedOff, DiskLost: request.DiskLost,
-		OffByMillis: request.OffByMillis, Caller: caller,
+		MembersLost: request.MembersLost, OffByMillis: request.OffByMillis, Caller: caller,
 	}
 	survey, plan, err := s.planRecovery(r.Context(), request, orders)
 	if err != nil || request.DryRun {

@@ -172,7 +172,8 @@ func restoreUnderSlowClocks(t *testing.T, needsTime bool) {
 		return err
 	})
 	if needsTime {
-		mustFail(t, "add --off-by", command...)
+		mustFail(t, "add --disk-lost a,b,c,later-members --off-by", command...)
+		command = append(command, cluster.LostForGood("a,b,c"))
 		command = append(command, cluster.OffByNow()...)
 	}
 	mustRun(t, command...)
@@ -381,7 +382,7 @@ func TestAnOldMajorityThatIsStillAliveIsFenced(t *testing.T) {
 	cluster.Partition([]*cluster.Node{survivor}, old)
 	// The operator is cut off with the survivor, or the command would be refused.
 	// Without storage nodes it takes their word, which is false here.
-	recovering := append(cluster.OffByNow(), "--addr", survivor.Addr, "--switched-off", "b,c")
+	recovering := append(cluster.OffByNow(), "--addr", survivor.Addr, cluster.LostForGood("b,c"))
 	recovering = append([]string{"recover", "--yes", "--json"}, recovering...)
 	plan := planOf(t, mustRun(t, survivor.OnMachine(recovering...)...))
 	if !strings.Contains(plan.Caveats[0], "only cut off") {
@@ -427,7 +428,7 @@ func TestABadRestoreIsRefusedBeforeAnythingIsTouched(t *testing.T) {
 		"--data", c.Members[0].DataDir(), "--yes")
 	mustFail(t, "add --switched-off a", "restore", file, "--name", "a", "--data", dir, "--yes")
 	told := append([]string{"restore", file, "--name", "a", "--data", dir}, cluster.OffByNow()...)
-	mustFail(t, "nothing was changed", append(told, "--switched-off", "a")...)
+	mustFail(t, "nothing was changed", append(told, cluster.LostForGood("a"))...)
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("the directory was made")
 	}

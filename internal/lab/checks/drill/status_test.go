@@ -380,7 +380,7 @@ func TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait(t *testin
 	command := append(strings.Fields(s.Waits[0].Command)[1:], "--yes")
 	mustFail(t, "add --switched-off c", command...)
 	command = append(command, cluster.OffByNow()...)
-	mustRun(t, append(command, "--switched-off", "c")...)
+	mustRun(t, append(command, cluster.LostForGood("c"))...)
 	mustRun(t, "timestamp", "--addr", c.AddrFlag())
 }
 

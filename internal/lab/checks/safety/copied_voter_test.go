@@ -73,7 +73,8 @@ func TestAnOnlyVoterThatHasRebootedSaysHowToGoOn(t *testing.T) {
 	labtest.Must(t, only.Reboot())
 	labtest.Must(t, only.Start())
 	awaitAdviceToRecover(t, only)
-	mustOperate(t, "recover", "--yes", "--addr", only.Addr, offBy(time.Now()))
+	mustOperate(t, "recover", "--yes", "--addr", only.Addr, "--disk-lost", "later-members",
+		offBy(time.Now()))
 	w.awaitService(t)
 	if id := idFromLeader(t, c); id <= given {
 		t.Fatalf("ID %d was given, and later ID %d", given, id)

@@ -277,7 +277,9 @@ func TestRecoverOnBothSurvivors(t *testing.T) {
 	// On a busy machine two commands start too far apart to race, which two calls of the API do
 	// not.
 	byCall := func(t *testing.T, c *cluster.Cluster, n *cluster.Node) error {
-		request := admin.Recover{SwitchedOff: []string{"c"}, OffByMillis: time.Now().UnixMilli()}
+		request := admin.Recover{
+			MembersLost: []string{"c", "later-members"}, OffByMillis: time.Now().UnixMilli(),
+		}
 		return adminclient.New([]string{n.Addr}, c.Dialer()).Post(t.Context(),
 			"/api/recover", request, nil)
 	}
@@ -344,10 +346,10 @@ func snapshotVolume(t *testing.T, n *cluster.Node) cluster.Image {
 func TestOldDiskFromJustAfterARecover(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{})
-	c.Members[1].Kill()
-	c.Members[2].Kill()
+	labtest.Must(t, c.Members[1].Wipe())
+	labtest.Must(t, c.Members[2].Wipe())
 	time.Sleep(time.Second)
-	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr, "--switched-off", "b,c",
+	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr, cluster.LostForGood("b,c"),
 		offBy(time.Now()))
 	old := snapshotVolume(t, c.Members[0])
 	labtest.Must(t, c.Start(labtest.Context(t)))

@@ -67,7 +67,7 @@ func (s *storage) restoreNaming(backup, names string, flags ...string) {
 	s.t.Helper()
 	labtest.Await(s.t, func() error {
 		told := slices.Concat(flags, cluster.OffByNow(), []string{"--switched-off", names})
-		_, err := s.runRestore(backup, told...)
+		_, err := s.runRestore(backup, append(told, cluster.LostForGood("a"))...)
 		return err
 	})
 }
@@ -78,7 +78,7 @@ func (s *storage) restoreMustAskForDisks(backup, ids string, flags ...string) {
 	s.t.Helper()
 	awaitRefused(s.t, "add --disk-lost "+ids+"\n", func() error {
 		told := slices.Concat(flags, cluster.OffByNow(), []string{"--switched-off", "a," + ids})
-		_, err := s.runRestore(backup, told...)
+		_, err := s.runRestore(backup, append(told, cluster.LostForGood("a"))...)
 		return err
 	})
 }

@@ -62,7 +62,8 @@ func restoreBehindBackup(t *testing.T, hasRoll bool) {
 	s.must(node.Start())
 	restoreAt := func(skew time.Duration) error {
 		_, err := labtest.Run(t, "restore", backup, "--name", member.Name, "--yes",
-			"--data", member.DataDir(), "--switched-off", member.Name, offBy(time.Now().Add(skew)))
+			"--data", member.DataDir(), cluster.LostForGood(member.Name),
+			offBy(time.Now().Add(skew)))
 		return err
 	}
 	if !hasRoll {
@@ -105,7 +106,8 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite(t *testing.T) {
 	s.must(node.Start())
 	restoreAt := func(skew time.Duration, flag string) error {
 		_, err := labtest.Run(t, "restore", backup, "--name", member.Name, flag,
-			"--data", member.DataDir(), "--switched-off", member.Name, offBy(time.Now().Add(skew)))
+			"--data", member.DataDir(), cluster.LostForGood(member.Name),
+			offBy(time.Now().Add(skew)))
 		return err
 	}
 	labtest.Await(t, func() error { // The node must have come up.
@@ -161,8 +163,9 @@ func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
 	survivor.Host.SetWall(0)
 	labtest.Must(t, survivor.Start())
 	recoverAt := func(skew time.Duration) error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", survivor.Addr, "--switched-off=b,c",
-			"--certs", survivor.Flag("--certs"), offBy(time.Now().Add(skew)))
+		_, err := labtest.Run(t, "recover", "--yes", "--addr", survivor.Addr,
+			cluster.LostForGood("b,c"), "--certs", survivor.Flag("--certs"),
+			offBy(time.Now().Add(skew)))
 		return err
 	}
 	awaitRefused(t, "the log of member a is already", func() error { return recoverAt(0) })

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
@@ -65,6 +66,8 @@ type round struct {
 	skewed  []*cluster.Node // have a wrong wall clock
 	mayExit []*cluster.Node // have a disk that no process can run on, or were replaced
 	cuts    [][2][]*cluster.Node
+	// hasGivenUpMembers says that a command was told that the silent members' disks are lost.
+	hasGivenUpMembers atomic.Bool
 
 	undos  []func() // run first when the round is mended
 	checks []func() // run once it has recovered

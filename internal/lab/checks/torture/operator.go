@@ -50,13 +50,16 @@ type interruption struct {
 
 // execute runs a command once, on the machine on. It is safe for concurrent use, because it draws
 // no random number. If the command asks which machines are switched off, it names the silent ones.
-// It also tells the time, and uses the machine's own certificate, if the command asks for those.
+// It also gives up their disks, tells the time, and uses the machine's own certificate, if asked.
 func (r *round) execute(c command, on *cluster.Node, addrs string, stop interruption) outcome {
 	args := c.args(on, addrs)
 	ended := r.executeWith(c, on, args, stop)
 	flags := cluster.AskedFlags(ended.output)
 	if flags == nil || ended.exitCode <= 0 {
 		return ended
+	}
+	if cluster.MembersLostFlag(ended.output) != nil {
+		r.hasGivenUpMembers.Store(true)
 	}
 	if named := cluster.SwitchedOffFlag(ended.output); named != nil {
 		flags = append(flags, diskLostFlag(named[1])...)

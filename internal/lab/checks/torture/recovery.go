@@ -70,10 +70,9 @@ func (r *round) recoverGroup() {
 }
 
 // bringIntoGeneration starts a member that missed a recovery, and waits for it to join the new
-// generation. Such members must return one at a time: a majority of the old group that has not
-// heard of the new one could serve beside it, and `recover` promises nothing for that case.
+// generation. It may keep its disk, unless the operator had to give that up.
 func (r *round) bringIntoGeneration(n *cluster.Node) {
-	if r.IntN(3) == 0 {
+	if r.IntN(3) == 0 || r.hasGivenUpMembers.Load() {
 		r.must(n.Wipe())
 	}
 	r.note("start %s", r.crash(n))

@@ -106,7 +106,8 @@ func (r *rollout) restoreMembers(backup string) {
 	}
 	first := r.Members[0]
 	r.operate(r.next, append([]string{"restore", backup, "--name", first.Name,
-		"--data", first.DataDir(), "--switched-off", "a,b,c", "--yes"}, cluster.OffByNow()...)...)
+		"--data", first.DataDir(), cluster.LostForGood("a,b,c"), "--yes"},
+		cluster.OffByNow()...)...)
 	for _, n := range r.Members {
 		labtest.Must(t, n.Start())
 	}

@@ -75,13 +75,14 @@ func (w *World) watchMillis() int64 {
 }
 
 // planNaming makes a plan as an operator who names every silent machine that it asks about, and
-// tells the time. They give up no disk.
+// tells the time. They give up the members' disks if asked, but no keeper's.
 func (w *World) planNaming(
 	survey *recovery.Survey, plan func(recovery.Survey) (recovery.Plan, error),
 ) (recovery.Plan, error) {
 	p, err := plan(*survey)
 	if missing, ok := errors.AsType[*recovery.MissingFactsError](err); ok {
 		survey.SwitchedOff = missing.SwitchedOff
+		survey.MembersLost = missing.MembersLost
 		if missing.NeedsTime {
 			survey.OffByMillis = w.watchMillis()
 		}

@@ -85,6 +85,7 @@ func (w *World) restoreByRoll(m *Member, backup leadership.State, named ...*keep
 // restoreGivingUp also gives up the disks of the lost keepers.
 func (w *World) restoreGivingUp(m *Member, backup leadership.State, named, lost []*keeper) error {
 	orders := recovery.Orders{SwitchedOff: backup.Members.Addrs(), DiskLost: idsOf(lost)}
+	orders.MembersLost = append(backup.Members.Addrs(), recovery.LaterMembers)
 	orders.OffByMillis = w.watchMillis()
 	for _, k := range named {
 		orders.SwitchedOff = append(orders.SwitchedOff, fmt.Sprint(k.id))

@@ -2,8 +2,12 @@ package groupsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // In these scenes the operator says nothing that is false, and no disk is put back.
@@ -152,4 +156,30 @@ func (s scene) growTo(voters, learners []*Member) {
 	if listed := learners[0].SaveDisk().Last().Members; len(listed.Voters()) != len(voters) {
 		s.t.Fatalf("the voters are %s, so this shows nothing", listed.Voters())
 	}
+}
+
+// Without a roll nothing binds the old members. The operator empties those that they have given up.
+func TestMembersThatWereTrulyOffDoNotServeAgainWithoutARoll(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		a.Kill()
+		b.Kill()
+		s.Run(5 * time.Second)
+		run := recoveryRun{asked: c}
+		run.onPromise = func(survey recovery.Survey, _ recovery.Plan) {
+			for _, m := range []*Member{a, b} {
+				if slices.Contains(survey.MembersLost, m.name) {
+					m.PutBackDisk(leadership.Log{})
+				}
+			}
+		}
+		if err := s.outcomeOf(run); err != nil {
+			t.Fatal(err)
+		}
+		s.mustServe(5 * time.Second)
+		s.Isolate(a, b)
+		a.Start()
+		b.Start()
+		s.Run(time.Minute)
+	})
 }
