@@ -2,6 +2,7 @@ package trust
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"strings"
@@ -20,11 +21,15 @@ type Credential struct {
 
 // CredentialOf returns what the other end of a connection has shown.
 func CredentialOf(conn net.Conn) Credential {
-	c := Credential{Caller: CallerOf(conn)}
 	if cert := CertificateOf(conn); cert != nil {
-		c.Serial = RevocationsOf(cert)[0]
+		return CredentialIn(cert)
 	}
-	return c
+	return Credential{Caller: CallerOf(conn)}
+}
+
+// CredentialIn returns that of a certificate.
+func CredentialIn(cert *x509.Certificate) Credential {
+	return Credential{holderOf(cert), RevocationsOf(cert)[0]}
 }
 
 // Shown returns c, so that CredentialFrom finds one that is embedded in gRPC's credentials.
@@ -55,13 +60,28 @@ func (id *Identity) CheckForwarded(c Credential) error {
 	if id == nil {
 		return nil
 	}
-	holder, _ := RevocationOfHolder(c.Caller) // Nothing revokes a caller that is no holder.
-	fromAnyIssuer, _, _ := strings.Cut(string(c.Serial), "@")
 	r := &id.revoked
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.known[holder] || r.known[c.Serial] || r.known[Revocation(fromAnyIssuer)] {
+	if c.isIn(r.known) {
 		return fmt.Errorf("the certificate of %s %w", c.Caller, ErrRevoked)
 	}
 	return nil
+}
+
+// RefusesCredential is Refuses for a certificate of which only the credential has been kept.
+func (id *Identity) RefusesCredential(c Credential) bool {
+	if id == nil {
+		return false
+	}
+	r := &id.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return c.isIn(r.known) || c.isIn(r.suspended)
+}
+
+func (c Credential) isIn(list map[Revocation]bool) bool {
+	holder, _ := RevocationOfHolder(c.Caller) // Nothing revokes a caller that is no holder.
+	fromAnyIssuer, _, _ := strings.Cut(string(c.Serial), "@")
+	return list[holder] || list[c.Serial] || list[Revocation(fromAnyIssuer)]
 }

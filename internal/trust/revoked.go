@@ -136,6 +136,8 @@ type revoked struct {
 	// suspended is refused like known, but may be taken back.
 	suspended map[Revocation]bool
 	open      map[io.Closer]trackedConn
+	// reviews are from OnRefusal.
+	reviews []func()
 }
 
 type trackedConn struct {
@@ -239,8 +241,25 @@ func (id *Identity) Suspend(revocations []Revocation) {
 	}
 }
 
+// OnRefusal has review called whenever more certificates are refused, before Revoke or Suspend
+// returns. It is for what has no connection to close.
+func (id *Identity) OnRefusal(review func()) {
+	if id == nil {
+		return
+	}
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	id.revoked.reviews = append(id.revoked.reviews, review)
+}
+
 // closeRevoked closes the connections of all refused certificates, and counts them.
 func (r *revoked) closeRevoked() int {
+	r.mu.Lock()
+	reviews := r.reviews
+	r.mu.Unlock()
+	for _, review := range reviews {
+		review()
+	}
 	return r.closeIf(func(cert *x509.Certificate) bool { return r.checkLocked(cert) != nil })
 }
 

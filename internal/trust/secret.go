@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
+	"time"
 )
 
 // Secret is what a member derives gateways' keys from (package proof). It is itself derived from a
@@ -13,9 +15,14 @@ import (
 type Secret struct {
 	Bytes       [sha256.Size]byte
 	Certificate *x509.Certificate
+	// ForTickets is what a frontend derives its key for tickets from (package fastlane). It changes
+	// with the authorities too, so that no ticket outlasts the trust in its holder's authority.
+	ForTickets [sha256.Size]byte
+	// Ends is when the certificate's chain expires.
+	Ends time.Time
 }
 
-func secretOf(cert tls.Certificate) (*Secret, error) {
+func secretOf(cert tls.Certificate, authorities []byte, ends time.Time) (*Secret, error) {
 	private, err := x509.MarshalPKCS8PrivateKey(cert.PrivateKey)
 	if err != nil {
 		return nil, err
@@ -24,7 +31,15 @@ func secretOf(cert tls.Certificate) (*Secret, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Secret{Bytes: [sha256.Size]byte(derived), Certificate: cert.Leaf}, nil
+	salt := slices.Concat(cert.Leaf.Raw, authorities)
+	forTickets, err := hkdf.Key(sha256.New, private, salt, "Meridian tickets", sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	return &Secret{
+		Bytes: [sha256.Size]byte(derived), ForTickets: [sha256.Size]byte(forTickets),
+		Certificate: cert.Leaf, Ends: ends,
+	}, nil
 }
 
 // Secret returns that of the certificate which the latest handshake has read. It reads no file.

@@ -137,6 +137,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	slog.Info("relay started", "addr", addr)
 	<-ctx.Done()
 	d.Leave()
+	d.Dismiss()
 	relay.Leave()
 	return p.Close()
 }

@@ -9,12 +9,17 @@ import (
 
 // takeCheckIn notes what a gateway says in a CheckIn, and leaves the answer to its caller. It keeps
 // no part of the frame.
-func (fe *Frontend) takeCheckIn(s *session, now time.Duration, f fastlane.Frame) error {
+func (fe *Frontend) takeCheckIn(
+	s *session, now time.Duration, f fastlane.Frame,
+) (rosterPlace uint16, _ error) {
 	checkIn, ok := f.CheckIn()
 	if !ok {
-		return fmt.Errorf("a CheckIn cannot have %d bytes", len(f.Body))
+		return 0, fmt.Errorf("a CheckIn cannot have %d bytes", len(f.Body))
 	}
 	fe.holds.note(s, false, uint64(checkIn.Hold))
-	fe.fleetReports.take(s, now, checkIn.Report)
-	return nil
+	// One that only asks for a further page of the roster does not take back the last report.
+	if checkIn.RosterPlace == 0 || len(checkIn.Report) > 0 {
+		fe.fleetReports.take(s, now, checkIn.Report)
+	}
+	return checkIn.RosterPlace, nil
 }

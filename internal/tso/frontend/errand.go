@@ -24,15 +24,14 @@ const (
 	maxOwnErrands = maxErrands / 2
 )
 
-// errandDesk queues a member's errands, and sends their answers.
+// errandDesk queues a frontend's errands, and sends their answers.
 type errandDesk struct {
 	queue chan errand
 	// underWay counts the errands that have left the queue, and have not ended.
 	underWay atomic.Int32
-
-	// mu keeps the socket from being closed during a send. socket is nil afterwards.
-	mu     sync.RWMutex
-	socket *udp.Socket
+	// isRelay says that answers end with the leader's tag, and so cannot end early.
+	isRelay bool
+	outlet  *outlet
 }
 
 // errand is copied whole, so that a loop allocates nothing for it.
@@ -48,31 +47,31 @@ type errand struct {
 type errands struct {
 	desk    *errandDesk
 	session *session
-	// host is the IP address of the session's connection, which TCP's handshake has proved. Routes
-	// are larger than their Lookup, so no other address gets any.
+	// host is the IP address that the session has proved. Routes are larger than their Lookup, so
+	// no other address gets any.
 	host netip.Addr
 	// open is apart from the Lookups of the connection, so that a retry has room there.
 	open lookups
 
 	mu      sync.Mutex
-	replays fastlane.ReplayWindow
-	// paidUntil is like that of the session.
-	paidUntil time.Duration
+	serials serials
 }
 
-func newErrandDesk(socket *udp.Socket) *errandDesk {
-	return &errandDesk{queue: make(chan errand, maxErrands), socket: socket}
+func newErrandDesk(outlet *outlet) *errandDesk {
+	return &errandDesk{queue: make(chan errand, maxErrands), outlet: outlet}
 }
 
-// join is for a session that takes Lookups over its connection, which comes from remote.
-func (d *errandDesk) join(s *session, remote net.Addr) *errands {
-	addr, _ := netip.ParseAddrPort(remote.String()) // No datagram comes from the zero address.
-	e := &errands{desk: d, session: s, host: addr.Addr().Unmap().WithZone("")}
-	e.open = lookups{
-		lookupService: s.lookups.lookupService, session: s.Session, owner: s.lookups.owner,
-		errands: e,
-	}
+func (d *errandDesk) join(s *session, service *lookupService, host netip.Addr) *errands {
+	e := &errands{desk: d, session: s, host: host}
+	e.open = lookups{lookupService: service, session: s.Session, owner: s.tenant.owner, errands: e}
 	return e
+}
+
+// hostOf is the IP address of a connection's other end, in the form that udp.Addr gives.
+func hostOf(conn net.Conn) netip.Addr {
+	// An error leaves the zero address, from which no datagram comes.
+	addr, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	return addr.Addr().Unmap().WithZone("")
 }
 
 // post is a loop's whole part. It takes an authentic Lookup, and returns false if that is dropped.
@@ -103,12 +102,7 @@ func (e *errands) post(now time.Duration, f fastlane.Frame, from *udp.Addr) (isQ
 func (e *errands) admit(now time.Duration, serial uint64) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	isFresh := e.replays.Fresh(serial)
-	if !isFresh || e.paidUntil-now > maxDebt {
-		return false
-	}
-	e.paidUntil = max(e.paidUntil, now) + lookupCost
-	return true
+	return e.serials.admit(now, serial, lookupCost)
 }
 
 // run passes errands on until ctx ends. While they are many it sleeps between its rounds, so that
@@ -121,9 +115,6 @@ func (d *errandDesk) run(ctx context.Context) {
 			e.of.session.tenant.queuedErrands.Add(-1)
 			e.of.open.take(fastlane.Frame{Serial: e.serial, Body: e.body[:e.size]}, e.from)
 		case <-ctx.Done():
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.socket = nil
 			return
 		}
 		if len(d.queue) == 0 {
@@ -139,11 +130,20 @@ func (e *errands) answer(l *Lookup, answer []byte) {
 	packet := answerPackets.Get().(*fastlane.Packet)
 	defer answerPackets.Put(packet)
 	body := fastlane.AppendRoutes(packet.Body(), l.queuedFor, answer)
-	f := fastlane.Frame{Kind: fastlane.Routes, Serial: l.serial, Body: body}
-	datagram := e.session.Seal(packet, f)
-	e.desk.mu.RLock()
-	defer e.desk.mu.RUnlock()
-	if socket := e.desk.socket; socket != nil {
-		socket.AnswerOne(datagram, e.session.answersFrom, &l.from)
+	if e.desk.isRelay {
+		body = appendTaggedRoutes(packet.Body(), l.queuedFor, answer)
 	}
+	f := fastlane.Frame{Kind: fastlane.Routes, Serial: l.serial, Body: body}
+	e.desk.outlet.send(e.session.Seal(packet, f), e.session.answersFrom, &l.from)
+}
+
+// appendTaggedRoutes is fastlane.AppendRoutes for a relay. It keeps all routes and their tag, or
+// else only the outcome.
+func appendTaggedRoutes(b []byte, queued time.Duration, answer []byte) []byte {
+	b = fastlane.AppendRoutes(b, queued, nil)
+	answer = answer[min(len(answer), 1):] // A datagram is always the last part.
+	if len(b)+len(answer) > fastlane.MaxDatagramBody {
+		answer = answer[:1]
+	}
+	return append(b, answer...)
 }

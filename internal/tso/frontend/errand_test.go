@@ -229,8 +229,7 @@ func TestAnErrandNeedsNoMemoryAndOneIdentityCannotFillTheQueue(t *testing.T) {
 	desk := newErrandDesk(nil)
 	from := new(udp.Socket).AddrOf(netip.MustParseAddrPort("127.0.0.1:1"))
 	join := func(owner *tenant) *errands {
-		s := &session{tenant: owner, revoked: new(atomic.Bool), lookups: new(lookups)}
-		return desk.join(s, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 2})
+		return desk.join(&session{tenant: owner, revoked: new(atomic.Bool)}, nil, from.IP())
 	}
 	var serial uint64
 	// post sends errands a gap apart, and counts those that are queued.
@@ -277,11 +276,12 @@ func TestAnErrandNeedsNoMemoryAndOneIdentityCannotFillTheQueue(t *testing.T) {
 
 func TestMutantsOfErrandsAreCaught(t *testing.T) {
 	const desk = "internal/tso/frontend/errand.go"
+	const limits = "internal/tso/frontend/session.go"
 	const caller = "client/fastlane/errand.go"
 	for _, m := range []struct{ file, old, new, says string }{
 		{desk, "from.IP() != e.host", "false", "a foreign address"},
-		{desk, "e.replays.Fresh(serial)", "true", "after a replay"},
-		{desk, "e.paidUntil-now > maxDebt", "false", "errands at once"},
+		{limits, "s.replays.Fresh(serial)", "true", "after a replay"},
+		{limits, "|| s.paidUntil-now > maxDebt", "", "errands at once"},
 		{desk, "own.Add(1) <= maxOwnErrands", "own.Add(1) > 0", "one identity has queued"},
 		{desk, "e.session.revoked.Load()", "false", "a revoked session's"},
 		{desk, "len(f.Body) > fastlane.MaxErrand", "false", "too long"},

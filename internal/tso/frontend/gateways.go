@@ -90,19 +90,33 @@ func (f *fleetReports) list(of *sessions, now time.Duration, onlyFailing bool) [
 	if onlyFailing && now >= time.Duration(f.failingUntil.Load()) {
 		return nil // This spares the usual `meridian status` a walk over all sessions.
 	}
+	// A session that its gateway has replaced stays for a while if the Goodbye was lost.
+	type reporter struct {
+		source string
+		id     uint64
+	}
+	places := map[reporter]int{}
 	var reports []GatewayReport
-	for i := range of.slots {
-		s := of.slots[i].Load()
-		if s == nil || s.selfReport.Load() == nil {
+	for s := range of.all {
+		if s.selfReport.Load() == nil || !s.isLive() {
 			continue
 		}
 		report, ok := s.selfReport.Load().read(now)
-		if ok && (!onlyFailing || len(report.Failing) > 0) {
-			report.Source = s.source
+		if !ok {
+			continue
+		}
+		report.Source = s.source
+		who := reporter{s.source, report.ID}
+		if i, isKnown := places[who]; !isKnown || report.ID == 0 {
+			places[who] = len(reports)
 			reports = append(reports, report)
+		} else if report.Age < reports[i].Age {
+			reports[i] = report
 		}
 	}
-	return reports
+	return slices.DeleteFunc(reports, func(report GatewayReport) bool {
+		return onlyFailing && len(report.Failing) == 0
+	})
 }
 
 func (k *keptReport) read(now time.Duration) (_ GatewayReport, ok bool) {

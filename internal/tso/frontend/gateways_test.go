@@ -59,11 +59,19 @@ func TestASessionKeepsOnlyAGatewaysLatestReport(t *testing.T) {
 	fleet.take(ann, now, cut)
 	now += idleTime
 	expect("after a silence", 0, 0)
+	again := &session{Session: new(fastlane.Session), mayBeGateway: true, source: "ann"}
+	all.add(again)
+	report := fastlane.SelfReport{ID: 7, Failing: []fastlane.FailingNode{{Node: 4}}}
+	fleet.take(ann, now-time.Second, report.Append(nil))
+	report.Failing = nil
+	fleet.take(again, now, report.Append(nil))
+	expect("after a report in a new session", 1, 0)
 }
 
 func TestMutantsOfTheKeptReportsAreCaught(t *testing.T) {
 	for name, m := range map[string]struct{ old, new, says string }{
-		"any role reports": {"!s.mayBeGateway || ", "", "after a storage node's report"},
+		"any role reports":          {"!s.mayBeGateway || ", "", "after a storage node's report"},
+		"a replaced session counts": {"!isKnown || report.ID == 0", "true || isKnown", "in a new"},
 		"every report counts": {
 			" && now-kept.countedAt >= time.Second", "", "a flood of reports counts"},
 		"a report never ages": {" && report.Age < idleTime", "", "after a silence"},

@@ -52,7 +52,7 @@ func (fe *Frontend) Relays() (count int) {
 // SessionForTicket returns the session that a relayed lookup names, or nil if there is none.
 func (fe *Frontend) SessionForTicket(id uint64) *fastlane.Session {
 	s := fe.sessions.find(id)
-	if s == nil || s.ID != id || s.revoked.Load() {
+	if s == nil || s.ID != id || s.revoked.Load() || !s.isLive() {
 		return nil
 	}
 	return s.Session

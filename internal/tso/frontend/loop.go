@@ -256,9 +256,12 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
 		isStale := f.Kind == fastlane.Ask && inSocket > staleAfter
-		s := l.frontend.sessions.find(f.Session)
-		if !ok || isStale || s == nil || !s.Open(packet, &f) {
+		if !ok || isStale {
 			l.counters.refused.Add(1)
+			continue
+		}
+		s := l.authenticate(i, packet, &f)
+		if s == nil {
 			continue
 		}
 		from := l.requestSocket.Sender(i)

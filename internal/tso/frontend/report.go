@@ -124,10 +124,14 @@ func (s *session) admitReport(now time.Duration, serial uint64) bool {
 
 // sourceOf names a caller by what it cannot choose freely: its certificate and its host.
 func sourceOf(owner trust.Owner, conn net.Conn) string {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	return sourceAt(owner, host)
+}
+
+func sourceAt(owner trust.Owner, host string) string {
 	if owner.Role == "" {
 		return owner.Host
 	}
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 	return owner.Caller.String() + " at " + host
 }
 
@@ -260,13 +264,12 @@ func (fe *Frontend) sendReport(report linkmap.Report, wanted func(member string)
 // countGateways counts hosts and not sessions, since one gateway can open any number of those.
 func (t *sessions) countGateways(now time.Duration) (count linkmap.Gateways) {
 	heard := map[string]bool{}
-	for i := range t.slots {
-		s := t.slots[i].Load()
-		if s == nil || s.frontend != "" || !s.mayBeGateway {
+	for s := range t.all {
+		if s.frontend != "" || !s.mayBeGateway || !s.isLive() {
 			continue
 		}
 		s.mu.Lock()
-		isHeard := now-s.paidUntil < silentGateway
+		isHeard := now-s.messages.paidUntil < silentGateway
 		s.mu.Unlock()
 		isPunctual := now-time.Duration(s.checkDueAt.Load()) < lateCheck
 		heard[s.source] = heard[s.source] || isHeard || isPunctual

@@ -51,6 +51,7 @@ type publishedRoster struct {
 	// body is that of a Roster frame, shared by every session that has fastlane.FeatureZones.
 	body, bodyWithoutZones []byte
 	frontends              []fastlane.Frontend
+	pages                  []fastlane.Page
 }
 
 type announcement struct {
@@ -66,7 +67,15 @@ func (r *roster) publish(body []byte) {
 	for _, frontend := range frontends {
 		withoutZones = fastlane.AppendFrontends(withoutZones, frontend.ReadableWith(0))
 	}
-	r.published.Store(&publishedRoster{body, withoutZones, frontends})
+	r.published.Store(&publishedRoster{body, withoutZones, frontends, fastlane.Paginate(frontends)})
+}
+
+// page returns an empty last page if the roster has shrunk since the page before.
+func (r *roster) page(place uint16) fastlane.Page {
+	if pages := r.published.Load().pages; int(place) < len(pages) {
+		return pages[place]
+	}
+	return fastlane.Page{}
 }
 
 // encoded returns the body of a Roster frame for a session with those features.

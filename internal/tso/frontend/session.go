@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -20,12 +19,13 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/ticketed"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
 const (
 	// maxSessions is a power of two. Beyond it, callers are turned away and try another frontend.
-	maxSessions = 1 << 16
+	maxSessions = 1 << 18
 	// A session ends after idleTime without a Check frame. Callers send one every few seconds.
 	idleTime = 15 * time.Second
 	// Each open session adds idleTimePerSession. If congestion ended those of a large fleet, their
@@ -49,9 +49,11 @@ const (
 // session is the frontend's end of a session with a gateway, or with one loop of another frontend.
 type session struct {
 	*fastlane.Session
-	loop    *loop
-	tenant  *tenant
-	revoked *atomic.Bool
+	// ticketed is nil unless a ticket has opened the session, which then has no connection.
+	ticketed *ticketed.Session
+	loop     *loop
+	tenant   *tenant
+	revoked  *atomic.Bool
 	// answersFrom is the address that the caller has dialled, from which its datagrams must come.
 	answersFrom udp.Source
 	// calls is nil unless the caller may make any.
@@ -77,11 +79,9 @@ type session struct {
 	// selfReport is nil until a gateway has sent one.
 	selfReport atomic.Pointer[keptReport]
 
-	mu      sync.Mutex
-	replays fastlane.ReplayWindow
-	// paidUntil is when the rate limit will have allowed all the messages that the session has
-	// sent.
-	paidUntil time.Duration
+	mu sync.Mutex
+	// messages are Asks, Polls and Detours.
+	messages, checkIns serials
 	// Reports on links have serials and a rate limit of their own.
 	reportReplays    fastlane.ReplayWindow
 	reportsPaidUntil time.Duration
@@ -89,41 +89,20 @@ type session struct {
 	pacedUntil atomic.Int64
 }
 
-// sessions finds a datagram's session without a lock. The low bits of an ID are its slot in the
-// table, and the rest is random.
-type sessions struct {
-	slots [maxSessions]atomic.Pointer[session]
-	count atomic.Int64
-	// gateways counts the sessions of callers other than frontends.
-	gateways atomic.Int64
-	next     atomic.Uint64
+// serials guards one sequence of a session's datagrams against replays and floods.
+type serials struct {
+	replays fastlane.ReplayWindow
+	// paidUntil is when the rate limit will have allowed all that have been admitted.
+	paidUntil time.Duration
 }
 
-func (t *sessions) find(id uint64) *session { return t.slots[id%maxSessions].Load() }
-
-func (t *sessions) add(s *session) bool {
-	var random [8]byte
-	rand.Read(random[:])
-	for range maxSessions {
-		slot := t.next.Add(1) % maxSessions
-		s.ID = le.Uint64(random[:])&^(maxSessions-1) | slot
-		if t.slots[slot].CompareAndSwap(nil, s) {
-			t.count.Add(1)
-			if s.frontend == "" {
-				t.gateways.Add(1)
-			}
-			return true
-		}
+func (s *serials) admit(now time.Duration, serial uint64, cost time.Duration) bool {
+	isFresh := s.replays.Fresh(serial)
+	if !isFresh || s.paidUntil-now > maxDebt {
+		return false
 	}
-	return false
-}
-
-func (t *sessions) remove(s *session) {
-	t.slots[s.ID%maxSessions].Store(nil)
-	t.count.Add(-1)
-	if s.frontend == "" {
-		t.gateways.Add(-1)
-	}
+	s.paidUntil = max(s.paidUntil, now) + cost
+	return true
 }
 
 // check decodes an Ask, a Poll or a Detour. Only a frontend may send the last two.
@@ -161,12 +140,14 @@ func (s *session) admit(now time.Duration, f fastlane.Frame, count uint32, datag
 func (s *session) admitDatagram(now time.Duration, serial uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fresh := s.replays.Fresh(serial)
-	if !fresh || s.paidUntil-now > maxDebt {
-		return false
-	}
-	s.paidUntil = max(s.paidUntil, now) + messageCost
-	return true
+	return s.messages.admit(now, serial, messageCost)
+}
+
+// isLive is false for a session that has not proved its address, or has ended.
+func (s *session) isLive() bool { return s.ticketed == nil || s.ticketed.IsLive() }
+
+func mayBeGateway(caller trust.Caller) bool {
+	return caller.Is(trust.Gateway, trust.Admin, trust.Member)
 }
 
 // aheadBy charges an Ask to the session's pacing account (GCRA), and says how far beyond
@@ -208,8 +189,14 @@ func (fe *Frontend) answerPoll(
 	return appendLeaderClock(body, &reply)
 }
 
-// Serve takes sessions from the listener for fastlane.Magic, until that is closed.
-func (fe *Frontend) Serve(listener net.Listener) { port.Accept(listener, fe.serveSession) }
+// Serve takes sessions from the listener for fastlane.Magic, until that is closed. From now on,
+// tickets open sessions too.
+func (fe *Frontend) Serve(listener net.Listener) {
+	fe.tickets.isOpen.Store(true)
+	port.Accept(listener, fe.serveSession)
+}
+
+var errNoCluster = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
 
 func isInNoAddress(c rune) bool { return c == ' ' || !unicode.IsPrint(c) }
 
@@ -220,7 +207,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 	s := &session{Session: lane, frontend: reachable(frontend, conn), loop: fe.pickLoop()}
 	caller := trust.CallerOf(conn)
 	s.fromMember = frontend != "" && caller.Is(trust.Member)
-	s.mayBeGateway = caller.Is(trust.Gateway, trust.Admin, trust.Member)
+	s.mayBeGateway = mayBeGateway(caller)
 	if cert := trust.CertificateOf(conn); cert != nil && s.frontend != "" {
 		host, _, _ := net.SplitHostPort(s.frontend)
 		s.isCertified = cert.VerifyHostname(host) == nil
@@ -246,7 +233,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		// It would not notice a leader that was put back with its memory.
 		err = fmt.Errorf("%s %w", frontend, leadership.ErrTooOld)
 	case cluster == 0:
-		err = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
+		err = errNoCluster
 	default:
 		s.Features |= fastlane.FeaturePacing | fastlane.FeatureDetours
 		if fe.config.Identity != nil {
@@ -265,6 +252,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.Features |= fastlane.FeatureLingering
 		}
 		if s.frontend == "" {
+			s.Features |= fastlane.FeatureTickets
 			s.Charge = func(bytes int) { port.ChargeAnswer(conn, bytes) }
 		}
 		if s.WantsCalls && fe.handler != nil {
@@ -279,16 +267,15 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.lookups = &lookups{lookupService: fe.lookups, session: lane, owner: owner}
 			defer s.cancelLookups(func(uint64) bool { return true })
 		}
-		if s.lookups != nil && s.WantsErrands && fe.errands != nil {
+		if s.lookups != nil && s.WantsErrands && fe.config.Member != nil {
 			s.Features |= fastlane.FeatureLookupErrands
-			s.errands = fe.errands.join(s, conn.RemoteAddr())
+			s.errands = fe.errands.join(s, fe.lookups, hostOf(conn))
 		}
 		if s.calls != nil && fe.serveFeed != nil {
 			s.Features |= fastlane.FeatureFeed
 			s.feed = &feedRequests{serve: fe.serveFeed, session: lane, owner: owner}
 			defer s.feed.cancel(func(uint64) bool { return true })
 		}
-		// The loops read a session without a lock, so it must be complete before they can find it.
 		if !fe.sessions.add(s) {
 			err = fmt.Errorf("it has %d sessions: start relays to take some gateways", maxSessions)
 			break
@@ -307,10 +294,13 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 
 // awaitCheck gives a session the time until its next Check frame.
 func (fe *Frontend) awaitCheck(s *session, conn net.Conn, now time.Duration) {
-	fleet := fe.fleet.Load()
-	s.checkDueAt.Store(int64(now + gateway.Fleet(fleet).CheckGap()))
-	grace := time.Duration(max(fe.sessions.count.Load(), 2*fleet)) * idleTimePerSession
+	fe.expectCheck(s, now)
+	grace := time.Duration(max(fe.sessions.count.Load(), 2*fe.fleet.Load())) * idleTimePerSession
 	_ = conn.SetDeadline(time.Now().Add(idleTime + grace))
+}
+
+func (fe *Frontend) expectCheck(s *session, now time.Duration) {
+	s.checkDueAt.Store(int64(now + gateway.Fleet(fe.fleet.Load()).CheckGap()))
 }
 
 // rosterFor returns a Roster frame. A member's has the size of the fleet in its serial.
@@ -359,7 +349,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			continue
 		}
 		if f.Kind == fastlane.CheckIn && s.Features&fastlane.FeatureCheckIns != 0 {
-			if err := fe.takeCheckIn(s, now, f); err != nil {
+			if _, err := fe.takeCheckIn(s, now, f); err != nil {
 				return err
 			}
 			paidUntil += checkCost

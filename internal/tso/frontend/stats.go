@@ -28,13 +28,14 @@ func (c *counters) record(answers, timestamps uint64, waited time.Duration) {
 	}
 }
 
-// Stats are totals since the frontend opened, except that Sessions and Interval are present values.
+// Stats are totals since the frontend opened, except for the sessions and the interval.
 type Stats struct {
 	Answers, Timestamps uint64
 	// Refused requests were malformed, replayed, over a rate limit, beyond the queue's capacity, or
 	// held for too long.
-	Refused  uint64
-	Sessions int64
+	Refused uint64
+	// Ticketed is those of the Sessions that have no connection.
+	Sessions, Ticketed int64
 	// ThroughXDP is the requests that were read through AF_XDP.
 	ThroughXDP uint64
 	// Interval is how long gateways are now told to pause between batches.
@@ -44,6 +45,7 @@ type Stats struct {
 // Stats adds up the loops' counters.
 func (fe *Frontend) Stats() Stats {
 	s := Stats{Sessions: fe.sessions.count.Load(), Interval: fe.pacer.current()}
+	s.Ticketed = fe.sessions.ticketed.Load()
 	for _, l := range fe.loops {
 		s.Answers += l.counters.answers.Load()
 		s.Timestamps += l.counters.timestamps.Load()

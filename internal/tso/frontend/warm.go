@@ -20,6 +20,9 @@ func (l *loop) warmSessions(n int) {
 	}
 	for _, s := range sessions {
 		sum |= s.Warm()
+		if s.ticketed != nil {
+			sum |= byte(s.ticketed.Addr.Port())
+		}
 	}
 	l.warmed = sum
 }

@@ -38,6 +38,12 @@ func (a *Addr) IP() netip.Addr {
 	return netip.AddrFrom16(a.Addr).Unmap()
 }
 
+// AddrPort is IP with the port.
+func (a *Addr) AddrPort() netip.AddrPort {
+	port := binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&a.Port))[:])
+	return netip.AddrPortFrom(a.IP(), port)
+}
+
 // Socket is a non-blocking UDP socket that moves datagrams in bursts. It is not registered with
 // Go's network poller, which would cost a wake-up for each datagram. Only one loop may call its
 // methods, apart from SendOne and AnswerOne.
@@ -46,6 +52,8 @@ type Socket struct {
 	ipv6    bool
 	in, out datagrams
 	direct  direct
+	// called is nil unless the socket is bound to a wildcard.
+	called *calledAddrs
 }
 
 // datagrams is the arguments of one recvmmsg or sendmmsg. Each header is a struct mmsghdr, and
@@ -110,6 +118,9 @@ func OpenSocket(addr netip.AddrPort) (*Socket, error) {
 	}
 	s.in.link()
 	s.out.link()
+	if addr.Addr().Unmap().IsUnspecified() {
+		s.askWhereCalled()
+	}
 	return s, nil
 }
 
@@ -155,6 +166,9 @@ func (s *Socket) Receive(from *Socket) int {
 	}
 	for i := range n {
 		s.in.addrs[i].path = xdp.Path{}
+		if s.called != nil {
+			s.in.headers[i].SetControllen(len(s.called[i])) // The kernel has changed it.
+		}
 	}
 	return int(n)
 }

@@ -25,6 +25,9 @@ func Frontend(d *frontend.Frontend) metrics.Source {
 		s.Gauge("frontend_sessions",
 			"Gateways and frontends connected with Meridian's own protocol, the fast lane.",
 			float64(stats.Sessions))
+		s.Gauge("frontend_ticket_sessions",
+			"Those of the sessions that a ticket has opened, and that need no connection.",
+			float64(stats.Ticketed))
 		s.Gauge("frontend_usual_round_trip_seconds",
 			"The least round trip of the last 30 to 60 minutes to a majority of the members.",
 			d.UsualRoundTrip().Seconds())
