@@ -126,8 +126,9 @@ func (t storeThief) claimRanges(ctx context.Context, ranges []*pdpb.Region) (rej
 		return 0
 	}
 	for _, node := range t.nodes { // A new node's reports are not read before its first heartbeat.
+		noTimestamp := tuple(fieldNode, 0, 0, 1)
 		_, _ = t.server.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
-			Header: t.header, Stats: &pdpb.StoreStats{StoreId: node},
+			Header: t.header, Stats: &pdpb.StoreStats{StoreId: node, XXX_unrecognized: noTimestamp},
 		})
 	}
 	stream, err := t.server.RegionHeartbeat(ctx)

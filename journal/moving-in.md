@@ -34,10 +34,10 @@ A floor in the past has a trap too: a clock that starts over a year behind never
 
 The verdict is logged, and the roll has it, so a later leader neither judges again nor forgets a refusal. That costs one more commit for each node, once.
 
-**What still gets in.** A node that counts no ranges in its first heartbeat, has reported none before it, and tells no timestamp. After a recovery, any node that tells no timestamp: it cannot be told from one
-that was forgotten, and refusing that would make a restore lose data. A first range that looks unused has a route at once, as under PD, even if its node is refused afterwards.
+At first only the first heartbeat was judged, and a recovery let in any node that told no timestamp. [Vouching](bugs/silent-node-moves-in.md) closed both.
+A node of an earlier Meridian cluster [says so itself](bugs/init-takes-over-meridian-nodes.md).
 
-Two ways to close the first two were rejected on reading. Keeping a node that tells nothing a newcomer while it is empty would refuse an honest one that is given ranges just before a failover,
-since the new leader's map is empty. Trusting the roll to list every node of ours fails for a node that was vetted after the last settled roll, and most clusters with such nodes keep no roll.
+**What the rule takes on trust.** A node that tells no timestamp is believed once one of the cluster's own ranges is on it, so until then it must not hide its ranges.
+A first range that looks unused has a route at once, as under PD, even if its node is refused afterwards.
 
 **Tests.** `origin_test.go` in `internal/placement` and in `groupsim`, with their mutants, `TestAFloorIsReadAsPeopleTypeIt`, and `TestANewClusterBeginsAboveAnotherOracle`.

@@ -40,7 +40,8 @@ The 17 mutants that moved tests catch died in the simulation too. The suite stil
 
 "Founding below the old oracle" skipped the one block that set the ceiling, the clock and the lead. A later fix moved the lead out of that block, and the
 lead alone keeps timestamps above the floor while the clocks are right, so the mutant survived. It now removes the lead too, and so is the mutant that it was.
-Its test and its expected message are unchanged. Nobody else has read this change. The founding ceiling by itself has never had a mutant.
+Its test and its expected message are unchanged. A second reader, a model, compared both versions: they remove the same three things, so it is as strict.
+The ceiling by itself now has the mutant "founding without a ceiling", whose test reads the log, since the clock starts within 1 ms of the ceiling and hides its loss.
 
 ## Four changes that came with the last fixes
 
@@ -1555,3 +1556,10 @@ These changes were not named above:
 - `restoreUnderSlowClocks` demands a request for `--off-by`, where it demanded one for `--accept-slow-clocks`. `TestAnOldDiskAtItsNotarysAddressGivesNoOldValue` ignores the two nodes that it named.
 - Hand-made storage nodes in `safety` and `check` send a heartbeat first, or their false reports would go unread.
 - Five tests lost `knownbug.Expect` with their bugs. The two in `safety` also gained cases.
+
+## Vouching and foundings
+
+- `TestANodeWhoseDataMayBeAheadIsTurnedAway` splits the first range before it reports another, and `TestWhatVettingHasFoundOutlastsAFailoverAndARestore` really gives its empty node a range.
+  The second demanded that a forgotten node be let in on its own word, which was [the bug](bugs/silent-node-moves-in.md). It now demands a refusal, and then entry once a range vouches.
+- `TestANodeOfAnEarlierMeridianClusterIsSentToRestore` has a floor, and checks after a restore too. Its nodes name their founding, so the bootstrap itself is refused, and not the next heartbeat. Its two mutants remove the new check.
+- Hand-made storage nodes in `safety`, `hostile` and `check` say that they have no timestamp, or their false reports would be refused before the guards under test.

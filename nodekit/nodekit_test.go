@@ -18,6 +18,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/locksearch"
 	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -185,6 +186,32 @@ func TestAFenceOutlastsTheProcess(t *testing.T) {
 	dir := newRig(t).kit.node.config.Dir
 	if saved, err := loadState(dir); err != nil || saved.Fence != firstFence {
 		t.Errorf("the next process would know only the fence %v (%v)", saved.Fence, err)
+	}
+}
+
+func TestTheFoundingOfTheFirstFenceOutlastsTheProcess(t *testing.T) {
+	dir := t.TempDir()
+	start := func(saved state) *tracker {
+		n := &Node{state: saved, client: coord.New(coord.Config{}), config: Config{Dir: dir}}
+		n.copies = newCopies(0, n.now)
+		return newTracker(n, nil, nil)
+	}
+	told := func(kit *tracker) protocol.Founding {
+		return *protocol.FencedBy(kit.node.client.WithFounding(kit.node.describe(0)))
+	}
+	first := start(state{Cluster: 7, Node: 1})
+	before := told(first)
+	for i, fence := range []model.Fence{firstFence, secondFence} {
+		leader := &coord.Leader{Client: first.node.client, Founding: protocol.Founding(77 + i)}
+		s := &session{tracker: first, leader: leader}
+		if err := s.RaiseFence(t.Context(), fence, func() {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	saved, err := loadState(dir)
+	got := [3]protocol.Founding{before, told(first), told(start(saved))}
+	if err != nil || got != [3]protocol.Founding{protocol.NoFounding, 77, 77} {
+		t.Errorf("it tells of the foundings %v (%v)", got, err)
 	}
 }
 

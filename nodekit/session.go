@@ -37,7 +37,13 @@ func (s *session) Call(_ context.Context, event func(*reporter.Reporter[RangeID]
 
 func (s *session) RaiseFence(_ context.Context, fence model.Fence, raised func()) (err error) {
 	var isRaised bool
-	s.do(func() { isRaised, err = s.raiseFence(fence) })
+	s.do(func() {
+		if s.fence == (model.Fence{}) && s.fence.Before(fence) {
+			s.node.state.Founding = s.leader.Founding
+			s.leader.NoteFenced(s.leader.Founding)
+		}
+		isRaised, err = s.raiseFence(fence)
+	})
 	if isRaised {
 		raised()
 	}
@@ -47,7 +53,8 @@ func (s *session) RaiseFence(_ context.Context, fence model.Fence, raised func()
 func (s *session) Describe() *metapb.Store { return s.node.describe(s.abilities) }
 
 func (s *session) Register(ctx context.Context) error {
-	request := &pdpb.PutStoreRequest{Header: s.leader.Header(), Store: s.Describe()}
+	described := s.leader.WithFounding(s.Describe())
+	request := &pdpb.PutStoreRequest{Header: s.leader.Header(), Store: described}
 	_, err := coord.Call(ctx, s.leader.PD.PutStore, request)
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/model"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const stateFile = "meridian-node.json"
@@ -27,6 +28,8 @@ type state struct {
 	First   *metapb.Region `json:"first,omitempty"`
 	// Fence is the highest that any coordinator has shown.
 	Fence model.Fence `json:"fence"`
+	// Founding came with the first fence.
+	Founding protocol.Founding `json:"founding,string,omitempty"`
 }
 
 // loadState returns the zero state for a directory that has none.

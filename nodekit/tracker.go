@@ -59,6 +59,9 @@ type check struct {
 
 func newTracker(n *Node, engine Engine, spawn func(func(context.Context))) *tracker {
 	t := &tracker{node: n, engine: engine, spawn: spawn, fence: n.state.Fence}
+	if t.fence != (model.Fence{}) {
+		n.client.NoteFenced(n.state.Founding)
+	}
 	t.reports = reporter.New(uint64(n.id), t)
 	n.copies.noteFence(t.fence)
 	return t

@@ -18,12 +18,12 @@ func (l *Leader) Heartbeat(
 	ctx context.Context, h pdext.Heartbeat, fresh bool,
 ) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
 	id := h.From()
-	isUnvetted := false
+	isInDoubt := false
 	err = l.besideLookups(func(*rangemap.Map) (err error) {
 		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
 		if node := l.nodes[id]; err == nil && node != nil {
 			node.DiskFormatLevel = h.DiskFormatLevel
-			isUnvetted = node.Record.IsUnvetted()
+			isInDoubt = node.Record.IsInDoubt()
 		}
 		return err
 	})
@@ -31,7 +31,7 @@ func (l *Leader) Heartbeat(
 	if err == nil {
 		err = l.takeFormatLevel(id, h.Stamp.Incarnation.Run, h.MaxFormatLevel, h.Leftovers)
 	}
-	if err == nil && isUnvetted {
+	if err == nil && isInDoubt {
 		err = l.origin.vet(ctx, h)
 	}
 	if err != nil {

@@ -33,7 +33,14 @@ func (o origin) routesAtOnce(first *rangemap.Range) bool {
 	return o.Origin == nil || registry.LooksUnused(first)
 }
 
-// vet judges the heartbeat of a node that has had none accepted, and commits the outcome. A later
+// noteFirstRange tells the registry of the range of the bootstrap, which is zero before that.
+func (o origin) noteFirstRange(first *rangemap.Range) {
+	if registry.LooksUnused(first) {
+		o.leader.registry.UnusedFirstRange = first.ID
+	}
+}
+
+// vet judges the heartbeat of a node that is in doubt, and commits the outcome. A later
 // leader could not judge it again, since the node may have been given ranges by then.
 func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 	l := o.leader
@@ -44,12 +51,8 @@ func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 			return nil, err
 		}
 		former := l.nodes[id].Record
-		if !former.IsUnvetted() {
+		if !former.IsInDoubt() {
 			return nil, nil // Another heartbeat has come first.
-		}
-		// A bootstrap makes a record too, and tells of no incarnation.
-		if err := l.registry.CheckNotInherited(former, h.Stamp.Incarnation.Number); err != nil {
-			return nil, err
 		}
 		clockMillis, _ := l.member.OracleTime()
 		var record registry.Record

@@ -12,6 +12,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		collectedGo = "internal/placement/collected.go"
 		turnedAway  = "TestANodeWhoseDataMayBeAheadIsTurnedAway"
 		outlasts    = "TestWhatVettingHasFoundOutlastsAFailoverAndARestore"
+		seemedEmpty = "TestANodeThatSeemedEmpty"
 		inherited   = "TestANodeOfAnEarlierMeridianCluster"
 		noHold      = "TestNoHoldIsSetOnASnapshotThatWasCollectedBeforeARestore"
 	)
@@ -21,7 +22,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: turnedAway, Says: `answered with ""`,
 		},
 		"ranges without a timestamp": {
-			File: newcomersGo, Old: "highest == 0 && bringsRanges", New: "false && bringsRanges",
+			File: newcomersGo, Old: "isUntold && bringsRanges", New: "false && bringsRanges",
 			By: turnedAway, Says: `answered with ""`,
 		},
 		"a range on a node that is turned away": {
@@ -30,7 +31,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		},
 		"a newcomer's report": {
 			File: "internal/placement/session.go",
-			Old:  "l.nodes.CheckVetted(r, r.Leader)", New: "nil",
+			Old:  "l.registry.CheckVetted(r, r.Leader)", New: "nil",
 			By: "TestANewcomerGivesNoRoute", Says: "its range is taken",
 		},
 		"a newcomer's split": {
@@ -39,7 +40,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		},
 		"a used first range": {
 			File: "internal/placement/origin.go",
-			Old:  "registry.LooksUnused(first)", New: "true",
+			Old:  "|| registry.LooksUnused(first)", New: "|| true",
 			By: "TestAUsedFirstRange", Says: "routes",
 		},
 		"a refusal in the roll": {
@@ -48,8 +49,28 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: outlasts, Says: "after a restore, node 3",
 		},
 		"a forgotten node": {
-			File: newcomersGo, Old: "t.Generation > 1 && !record", New: "false && !record",
-			By: outlasts, Says: "brings ranges",
+			File: newcomersGo, Old: "record.Newcomer && t.Generation > 1", New: "false",
+			By: outlasts, Says: "once our range is on it",
+		},
+		"a forgotten node's own word": {
+			File: newcomersGo, Old: "mayBeOurs && node.isVouchedFor", New: "mayBeOurs",
+			By: outlasts, Says: "on its own word",
+		},
+		"a node that seems empty": {
+			File: newcomersGo, Old: "(seemsEmpty || (", New: "(seemsEmpty && (",
+			By: seemedEmpty, Says: "a brought range is taken",
+		},
+		"a later report": {
+			File: newcomersGo, Old: "if !node.isVouchedFor {", New: "if false {",
+			By: seemedEmpty, Says: "a brought range is taken",
+		},
+		"a doubt in the roll": {
+			File: "internal/placement/roll.go", Old: "record.Unvouched = later.Unvouched", New: "",
+			By: seemedEmpty, Says: "a brought range is taken",
+		},
+		"the first split": {
+			File: "internal/placement/session.go", Old: "l.registry.Vouch(&parts[i])", New: "",
+			By: "TestNodesThatTellNoTimestamp", Says: "the first split",
 		},
 		"an unvetted keeper": {
 			File: "internal/placement/roll.go", Old: " || record.IsUnvetted()", New: "",
@@ -60,12 +81,22 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: "TestANodeThatARestoreKnowsOnly", Says: "it is let in",
 		},
 		"an earlier cluster's node": {
-			File: newcomersGo, Old: "if !hasOnlyID ||", New: "if true || !hasOnlyID ||",
-			By: inherited, Says: "a running node is refused",
+			File: newcomersGo, Old: "uint64(by) == t.Origin.Founding", New: "true",
+			By: inherited, Says: "is refused: got false",
 		},
 		"an earlier cluster's node that bootstraps": {
-			File: "internal/placement/origin.go", Old: "h.Stamp.Incarnation.Number", New: "0",
-			By: inherited, Says: "the node of the bootstrap",
+			File: "internal/placement/registry/admit.go",
+			Old:  "t.checkNotInherited(j); err != nil",
+			New:  "t.checkNotInherited(j); err != nil && j.Claim.Incarnation.Run != 0",
+			By:   inherited, Says: "the node of the bootstrap",
+		},
+		"a node that does not say who has served it": {
+			File: newcomersGo, Old: "j.Abilities == 0 && j.Claim.Incarnation.Run == 0", New: "true",
+			By: inherited, Says: "does not say is refused",
+		},
+		"a node of PD after a restore": {
+			File: newcomersGo, Old: " || t.Origin.Founding != 0)", New: ")",
+			By: "TestOurNodeMovesInFromPD", Says: "later data is let in",
 		},
 		"a collected snapshot": {
 			File: "internal/placement/safepoint.go",

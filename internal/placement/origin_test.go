@@ -65,6 +65,15 @@ func (m *member) takes(r *pdpb.RegionHeartbeatRequest) (isTaken bool) {
 	return isTaken
 }
 
+// on moves a range's replicas to these nodes, of which the first leads.
+func on(r *pdpb.RegionHeartbeatRequest, nodes ...uint64) *pdpb.RegionHeartbeatRequest {
+	r.Region.Peers = r.Region.Peers[:len(nodes)]
+	for i, node := range nodes {
+		r.Region.Peers[i].StoreId = node
+	}
+	return r
+}
+
 func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
@@ -95,6 +104,7 @@ func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
 			if !isLetIn && !strings.Contains(said, "meridian init --timestamps-above") {
 				t.Errorf("the refusal has no remedy: %s", said)
 			}
+			a.takes(report(100, "", "g", 5, 5)) // The first range has split.
 			want(t, "a range on the node is taken", a.takes(report(200, "g", "p", 5, 5)), isLetIn)
 		})
 	}
@@ -109,6 +119,56 @@ func TestANewcomerGivesNoRouteBeforeItsFirstHeartbeat(t *testing.T) {
 	if said := a.tellData(1, 0, protocol.Node{}); !strings.Contains(said, "brings ranges") {
 		t.Errorf("a node that has shown a range and counts none is answered with %q", said)
 	}
+}
+
+func TestANodeThatSeemedEmptyIsTurnedAwayOnceItShowsItsRanges(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, meanwhile := range map[string]func(a *member, backup map[string][]byte){
+		"at once":          func(*member, map[string][]byte) {},
+		"after a failover": func(a *member, _ map[string][]byte) { a.resign(); a.lead() },
+		"after a restore":  (*member).restore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newFoundedGroup(t, 0)
+			backup := a.Records("")
+			for id := range uint64(4) {
+				want(t, "a node that counts none", a.tellData(id+1, 0, protocol.Node{}), "")
+			}
+			meanwhile(a, backup)
+			isLetIn := func(id uint64, ranges uint32) bool {
+				said := a.tellData(id, ranges, protocol.Node{})
+				return !strings.Contains(said, "meridian init --timestamps-above")
+			}
+			want(t, "a brought range is taken", a.takes(report(200, "g", "p", 5, 5)), false)
+			want(t, "the node that has reported it is let in", isLetIn(1, 0), false)
+			want(t, "a node that counts ranges later is let in", isLetIn(4, 9), false)
+		})
+	}
+}
+
+// TiKV tells no timestamp, and must still begin a new database without a floor.
+func TestNodesThatTellNoTimestampGrowANewDatabase(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	for id := range uint64(6) {
+		want(t, "an empty node", a.tellData(id+1, 0, protocol.Node{}), "")
+	}
+	a.resign()
+	a.lead()
+	parts := []*metapb.Region{
+		on(report(200, "", "g", 2, 1), 1).Region, on(report(100, "g", "", 2, 1), 1).Region,
+	}
+	want(t, "the first split", a.refusal(a.pd.ReportBatchSplit(a.ctx,
+		&pdpb.ReportBatchSplitRequest{Header: header(), Regions: parts})), nil)
+	want(t, "its node", a.tellData(1, 2, protocol.Node{}), "")
+	a.resign()
+	a.lead()
+	want(t, "a range that has moved is taken", a.takes(on(report(300, "", "c", 3, 4), 2, 1)), true)
+	want(t, "the node that it has moved to", a.tellData(2, 3, protocol.Node{}), "")
 }
 
 func TestAUsedFirstRangeHasNoRouteUntilItsNodeIsVetted(t *testing.T) {
@@ -136,6 +196,9 @@ func TestWhatVettingHasFoundOutlastsAFailoverAndARestore(t *testing.T) {
 	a := newFoundedGroup(t, 0)
 	backup := a.Records("")
 	want(t, "the empty node", a.tellData(2, 0, protocol.Node{}), "")
+	a.tellData(1, 1, protocol.Node{})
+	want(t, "it is given a range", a.takes(on(report(100, "", "", 1, 2), 1, 2)), true)
+	want(t, "it counts that", a.tellData(2, 1, protocol.Node{}), "")
 	want(t, "it is let in", a.tellData(3, 9, protocol.Node{}) == "", false)
 	want(t, "it is let in", a.tellData(4, 9, protocol.Node{HighestTimestamp: later}) == "", false)
 	check := func(when string) {
@@ -149,7 +212,9 @@ func TestWhatVettingHasFoundOutlastsAFailoverAndARestore(t *testing.T) {
 	check("after a restore")
 
 	want(t, "a forgotten node", a.put(store(7)), (*pdpb.Error)(nil))
-	want(t, "its heartbeat", a.tellData(7, 9, protocol.Node{}), "")
+	want(t, "it is let in on its own word", a.tellData(7, 9, protocol.Node{}) == "", false)
+	a.takes(on(report(100, "", "", 1, 3), 2, 7))
+	want(t, "its heartbeat, once our range is on it", a.tellData(7, 9, protocol.Node{}), "")
 	a.oracleTime.Store(&[2]time.Duration{2 * time.Hour, 0})
 	want(t, "node 4, once the time has passed its data",
 		a.tellData(4, 9, protocol.Node{HighestTimestamp: later}), "")
@@ -195,36 +260,56 @@ func TestANodeThatARestoreKnowsOnlyFromTheRollIsStillVetted(t *testing.T) {
 	want(t, "it is let in", a.tellData(7, 9, protocol.Node{HighestTimestamp: later}) == "", false)
 }
 
+const ownFounding = 77
+
+// newNamesake returns the leader of a cluster that was founded with a floor and a given ID.
+func newNamesake(t *testing.T) *member {
+	a := newEmptyGroup(t).members[0]
+	a.found(leadership.OriginKey, leadership.Origin{
+		Cluster: header().ClusterId, Founding: ownFounding, Timestamp: timestamp.Timestamp(earlier),
+	})
+	return a
+}
+
+func fencedBy(id uint64, founding protocol.Founding) *metapb.Store {
+	node := store(id)
+	protocol.AddFencedBy(node, founding)
+	return node
+}
+
 func TestANodeOfAnEarlierMeridianClusterIsSentToRestore(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	a := newEmptyGroup(t).members[0]
-	a.found(leadership.OriginKey, leadership.Origin{Cluster: header().ClusterId})
-	a.bootstrap()
-	backup := a.Records("")
+	a := newNamesake(t)
 	needsRestore := func(_ any, refusal *pdpb.Error) bool {
 		return strings.Contains(refusal.GetMessage(), "meridian restore")
 	}
-	old := incarnation.Incarnation{Generation: 1, Number: 4, Run: 9}
-	running := pdext.Claim{Incarnation: old}
+	want(t, "the node of the bootstrap is refused", needsRestore(nil,
+		a.refusal(a.pd.Bootstrap(a.ctx, &pdpb.BootstrapRequest{
+			Header: header(), Store: fencedBy(1, protocol.UnnamedFounding),
+			Region: report(100, "", "", 7, 1).Region,
+		}))), true)
+	a.bootstrap()
+	backup := a.Records("")
+	running := pdext.Claim{Incarnation: incarnation.Incarnation{Generation: 1, Number: 4, Run: 9}}
 	restarted := asking(9)
-	restarted.Above = old.Number
-	want(t, "a running node is refused", needsRestore(a.claim(store(7), running)), true)
-	want(t, "a restarted node is refused", needsRestore(a.claim(store(8), restarted)), true)
-	want(t, "the node of the bootstrap is refused",
-		needsRestore(a.beatWith(1, incarnation.Stamp{Incarnation: old})), true)
-
-	grant, refusal := a.startProcess(store(9))
-	want(t, "a new node", refusal, nil)
-	_, refusal = a.claim(store(9), pdext.Claim{Incarnation: grant.Incarnation})
-	want(t, "the new node, with its grant", refusal, nil)
-	_, refusal = a.beatWith(9, incarnation.Stamp{Incarnation: grant.Incarnation})
-	want(t, "its heartbeat", refusal, nil)
-
+	restarted.Above = 4
+	check := func(when string) {
+		for _, earlier := range []protocol.Founding{protocol.UnnamedFounding, ownFounding + 1} {
+			want(t, when+", a running node is refused",
+				needsRestore(a.claim(fencedBy(7, earlier), running)), true)
+			want(t, when+", a restarted node is refused",
+				needsRestore(a.claim(fencedBy(8, earlier), restarted)), true)
+		}
+		want(t, when+", a node that does not say is refused",
+			needsRestore(a.claim(store(8), restarted)), true)
+	}
+	check("at first")
 	a.restore(backup)
-	_, refusal = a.claim(store(7), running)
-	want(t, "a node that a restore has forgotten", refusal, nil)
+	check("after a restore")
+	_, refusal := a.claim(fencedBy(7, ownFounding), running)
+	want(t, "a node that the restore has forgotten", refusal, nil)
 }
 
 // Such a node numbers its own incarnations.
@@ -232,14 +317,18 @@ func TestOurNodeMovesInFromPDWithAFloor(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	a := newEmptyGroup(t).members[0]
-	a.found(leadership.OriginKey,
-		leadership.Origin{Cluster: header().ClusterId, Timestamp: timestamp.Timestamp(earlier)})
+	a := newNamesake(t)
 	a.bootstrap()
 	restarted := asking(9)
 	restarted.Above = 52000
-	_, refusal := a.claim(store(7), restarted)
+	_, refusal := a.claim(fencedBy(7, protocol.NoFounding), restarted)
 	want(t, "its registration", refusal, nil)
+
+	a.restore(a.Records(""))
+	_, refusal = a.claim(fencedBy(8, protocol.NoFounding), restarted)
+	want(t, "a registration after a restore", refusal, nil)
+	want(t, "later data is let in after a restore",
+		a.tellData(8, 9, protocol.Node{HighestTimestamp: later}) == "", false)
 }
 
 // Release 0.2.0 logged no origin, and no newcomers.

@@ -115,6 +115,7 @@ type rolledNode struct {
 	IsCommonWitness bool `json:"common_witness,omitempty"`
 	Newcomer        bool `json:"newcomer,omitempty"`
 	TurnedAway      bool `json:"turned_away,omitempty"`
+	Unvouched       bool `json:"unvouched,omitempty"`
 	// MaintenanceTimes is nil in an earlier release's roll, which says nothing of maintenance.
 	MaintenanceTimes *maintenanceTimes `json:"maintenance_times,omitempty"`
 }
@@ -166,7 +167,7 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 	record := n.record
 	rolled := rolledNode{
 		record.NodeRecord, record.Holder, record.Declared, record.Retired,
-		record.IsCommonWitness, record.Newcomer, record.TurnedAway,
+		record.IsCommonWitness, record.Newcomer, record.TurnedAway, record.Unvouched,
 		&maintenanceTimes{record.MaintenanceDeadline, record.MaintenanceLasting},
 	}
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
@@ -301,6 +302,7 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.IsCommonWitness = later.IsCommonWitness
 		record.Newcomer = later.Newcomer
 		record.TurnedAway = later.TurnedAway
+		record.Unvouched = later.Unvouched
 		if later.MaintenanceTimes != nil {
 			later.MaintenanceTimes.applyTo(&record, uptime)
 		}

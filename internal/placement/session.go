@@ -237,7 +237,7 @@ func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 		err = leader.Record.CheckNotBanned()
 	}
 	if err == nil {
-		err = l.nodes.CheckVetted(r, r.Leader)
+		err = l.registry.CheckVetted(r, r.Leader)
 	}
 	if err == nil {
 		err = l.corroboration.screen(m, r, from)
@@ -250,7 +250,7 @@ func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 	}
 	for _, replica := range r.Replicas {
 		isUnknown := m.Node(replica.Node) == nil && errors.Is(err, rangemap.ErrUnknownNode)
-		if isUnknown || l.nodes.IsUnvetted(replica.Node) {
+		if isUnknown || l.nodes.IsInDoubt(replica.Node) {
 			l.awaitingNode[from] = replica.Node
 		}
 	}
@@ -260,7 +260,7 @@ func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 // registered and been vetted.
 func (l *Leader) retryAwaitingSessions(m *rangemap.Map) {
 	for session, node := range l.awaitingNode {
-		if (m.Node(node) != nil && !l.nodes.IsUnvetted(node)) || session.ctx.Err() != nil {
+		if (m.Node(node) != nil && !l.nodes.IsInDoubt(node)) || session.ctx.Err() != nil {
 			session.end(ErrReportAgain)
 			delete(l.awaitingNode, session)
 		}
@@ -293,12 +293,16 @@ func (l *Leader) MaySplit(caller trust.Caller, r rangemap.Range) error {
 func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 	return l.Confirmed(ctx, l.withMap(func(m *rangemap.Map) error {
 		var parent rangemap.Range
+		caller := trust.CallerFrom(ctx)
 		for i := range parts {
-			caller := trust.CallerFrom(ctx)
 			err := cmp.Or(m.Check(&parts[i]), l.nodes.CheckReplica(caller, &parts[i]))
-			if err == nil {
-				err = l.nodes.CheckVetted(&parts[i], l.nodes.SpeakerOf(caller, &parts[i]))
+			if err != nil {
+				return err
 			}
+			l.registry.Vouch(&parts[i]) // The part that vouches for the others may come last.
+		}
+		for i := range parts {
+			err := l.registry.CheckVetted(&parts[i], l.nodes.SpeakerOf(caller, &parts[i]))
 			if err != nil {
 				return err
 			}

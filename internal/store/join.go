@@ -60,6 +60,7 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 	st.isNew = !d.Get(engine.Key(engine.KeyIdentity), func(value []byte) error {
 		return json.Unmarshal(value, who)
 	})
+	loadFounding(d, s.coordinator.Client)
 	if d.Err != nil {
 		return nil, d.Err
 	}
@@ -69,6 +70,22 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 		return s.tryToJoin(ctx, c, d, st)
 	})
 	return st, err
+}
+
+func loadFounding(d *engine.Disk, c *coord.Client) {
+	var generation, founding uint64
+	if d.GetNumbers(engine.Key(engine.KeyFence), &generation) {
+		d.GetNumbers(engine.Key(engine.KeyFounding), &founding)
+		c.NoteFenced(protocol.Founding(founding))
+	}
+}
+
+// saveFounding must be in the same write as the disk's first fence.
+func saveFounding(d *engine.Disk, c *coord.Leader) {
+	if c.Founding != protocol.UnnamedFounding {
+		d.SetNumbers(engine.Key(engine.KeyFounding), new(uint64(c.Founding)))
+	}
+	c.NoteFenced(c.Founding)
 }
 
 func (s *server) noteCluster(cluster uint64) {

@@ -91,6 +91,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [refused-node-keeps-roll](refused-node-keeps-roll.md): nodes that were turned away became keepers, and stopped timestamps.
 - [init-takes-over-meridian-nodes](init-takes-over-meridian-nodes.md): `init --cluster-id` took over nodes that needed `restore`.
 - [learners-replace-suspended-voter](learners-replace-suspended-voter.md): learners recovered by themselves beside suspended voters, which then gave old timestamps.
+- [silent-node-moves-in](silent-node-moves-in.md): a node that told no timestamp brought later data in without a floor.
 - [suspended-only-voter](suspended-only-voter.md): `recover` replaced a suspended only voter without asking.
 - [suspended-majority-after-recover](suspended-majority-after-recover.md): a suspended majority gives old timestamps after a `recover` that asked nothing.
 - [named-keeper-beside-slow-clocks](named-keeper-beside-slow-clocks.md): a recovery that names keepers can send timestamps back under slow clocks.

@@ -1,6 +1,6 @@
 # init-takes-over-meridian-nodes: `init --cluster-id` took over nodes that needed `restore`
 
-**Status:** fixed. That is for `init` without a floor. With `--timestamps-above` such nodes still get in, which the README lists as a known issue without a test.
+**Status:** fixed.
 
 **Found by** a model's [second reading](../runs/second-reading-of-the-refusals.md), on real processes.
 
@@ -9,9 +9,13 @@ so the timestamps' time stood still within 40 s.
 
 **Cause.** Vetting looked only at timestamps, and those were in the past.
 
-**Fix.** Such a group refuses a node that has had an incarnation which it did not grant, and names `restore`. It checks heartbeats too, since a bootstrap tells of no incarnation.
+**Fix.** Such a group keeps the random ID that it would have had, as its *founding*. A node stores the founding with its first fence, and names it when it registers. The group refuses a node
+that names another, in every generation, and names `restore`. It also refuses a node with the extensions that does not say.
 
-**A wrong guess.** The first version refused such nodes whatever the floor. But our node numbers its own incarnations under PD, and a cluster grants one before it turns a node away.
-So that would have shut out a true move from PD, and the remedy of founding again with a higher floor. To tell these apart, a node would have to say that Meridian has served it.
+**Wrong guesses.** The first fix went by incarnations that the group had not granted. But our node numbers its own under PD, the kit's nodes have none, and a recovery forgets grants.
+So it held only without a floor, and only until a `recover`. The fence in a heartbeat does not serve either: a node stores the new leader's before it sends one.
 
-**Tests.** `TestANodeOfAnEarlierMeridianClusterIsSentToRestore`, with two mutants, and `TestOurNodeMovesInFromPDWithAFloor`.
+**Cost.** Our node cannot follow a second founding with a higher floor, since it has the first one's fence. It waits for the clock instead, which no floor shortens by over an hour.
+
+**Tests.** `TestANodeOfAnEarlierMeridianClusterIsSentToRestore`, `TestOurNodeMovesInFromPDWithAFloor`, `TestTheFoundingOfTheFirstFenceOutlastsTheProcess` and
+`TestNoSessionBeginsWithAnotherFoundingThatRefusesTheNode`, with six mutants, and `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed`.

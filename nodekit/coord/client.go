@@ -91,6 +91,8 @@ type Client struct {
 	Joined atomic.Uint64
 	// Until then, the seeds' choice decides, unless a member is of the cluster that the disk names.
 	OnDisk atomic.Uint64
+	// fencedBy is the protocol.Founding that the node tells of when it registers.
+	fencedBy atomic.Uint64
 
 	mu sync.Mutex
 	// members is the members' addresses as last heard, and conns has connections to them and to the
@@ -110,6 +112,8 @@ type Leader struct {
 	PD      pdpb.PDClient
 	// Fence is the one under which that member was named, and is zero for PD.
 	Fence model.Fence
+	// Founding is what the node must store together with its first fence.
+	Founding protocol.Founding
 	// group is the members' addresses at that time.
 	group []string
 	// Via is the member that pd calls. It is addr, unless the node cannot reach the leader.
@@ -171,7 +175,8 @@ func (c *Client) adopt(answer *pdpb.GetMembersResponse, via string) (*Leader, er
 	}
 	fence, _ := protocol.FenceOf(answer.Header)
 	leader := addrOf(answer.Leader)
-	return &Leader{c, leader, answer.Header.ClusterId, pd, fence, c.members, via}, nil
+	founding := protocol.FoundingOf(answer.Header)
+	return &Leader{c, leader, answer.Header.ClusterId, pd, fence, founding, c.members, via}, nil
 }
 
 // use makes all calls go through leader. Only work that would notice the failure of that path, and
@@ -202,6 +207,7 @@ func (c *Client) Nodes() []*metapb.Store {
 func (c *Client) Retry(
 	ctx context.Context, cluster uint64, work func(*Leader) error,
 ) error {
+	hasLoggedRefusal := false
 	for failures := 0; ; failures++ {
 		began := c.config.Now()
 		leader, err := c.FindLeader(ctx)
@@ -223,7 +229,10 @@ func (c *Client) Retry(
 		if err == nil || isFinal(err) {
 			return err
 		}
-		if failures%60 == quietFailures {
+		// A refusal names a remedy, which must not wait behind the news of an outage.
+		isNewRefusal := errors.Is(err, ErrRefused) && failures >= quietFailures && !hasLoggedRefusal
+		if failures%60 == quietFailures || isNewRefusal {
+			hasLoggedRefusal = errors.Is(err, ErrRefused)
 			slog.Warn("waiting for the coordinator",
 				"why", strings.ReplaceAll(err.Error(), "\n", ": "))
 		}

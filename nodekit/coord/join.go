@@ -37,6 +37,24 @@ func Describe(id uint64, addr string, labels map[string]string, started time.Tim
 	return node
 }
 
+// NoteFenced says that the node's disk has a fence, and with it this founding, which is 0 if it has
+// stored none. It must be called before the node next registers.
+func (c *Client) NoteFenced(stored protocol.Founding) {
+	c.fencedBy.Store(uint64(max(stored, protocol.UnnamedFounding)))
+}
+
+// IsOfAnotherFounding says that the node has its fence from another founding than this leader's.
+func (c *Leader) IsOfAnotherFounding() bool {
+	own := protocol.Founding(c.fencedBy.Load())
+	return own != protocol.NoFounding && own != c.Founding
+}
+
+// WithFounding ends the description with which a node registers.
+func (c *Client) WithFounding(node *metapb.Store) *metapb.Store {
+	protocol.AddFencedBy(node, protocol.Founding(c.fencedBy.Load()))
+	return node
+}
+
 // NodeAt returns the node that a list has at an address, or 0. After a restore the list may have an
 // earlier one there too.
 func NodeAt(nodes []*metapb.Store, addr string) (latest uint64) {
@@ -95,7 +113,7 @@ func (c *Leader) Bootstrap(
 ) error {
 	_, err := Call(ctx, c.PD.Bootstrap, &pdpb.BootstrapRequest{
 		Header: c.Header(),
-		Store:  node,
+		Store:  c.WithFounding(node),
 		Region: first,
 	})
 	if errors.Is(err, errBootstrapped) {

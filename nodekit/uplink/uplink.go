@@ -8,6 +8,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -105,14 +106,24 @@ func (u *Uplink[R]) hold(ctx context.Context, leader *coord.Leader) error {
 	if err != nil {
 		return err
 	}
+	s := &session[R]{
+		Uplink: u, leader: leader, node: node,
+		heartbeatNow: make(chan struct{}, 1), reviewNow: make(chan struct{}, 1),
+	}
+	if leader.IsOfAnotherFounding() {
+		// That leader may have given this node's ID to another, and so accept its heartbeats.
+		err := node.Register(ctx)
+		if errors.Is(err, coord.ErrNotBootstrapped) {
+			err = errors.Join(s.takeRefusal(ctx, err), err)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	// The fence is stored first, so that the session's first heartbeat and first report already
 	// carry it. The leader trusts only those that do.
 	if err := node.RaiseFence(ctx, leader.Fence, func() {}); err != nil {
 		return err
-	}
-	s := &session[R]{
-		Uplink: u, leader: leader, node: node,
-		heartbeatNow: make(chan struct{}, 1), reviewNow: make(chan struct{}, 1),
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.reviewPath(ctx) })

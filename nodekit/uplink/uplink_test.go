@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 	"github.com/ledgerline/meridian/nodekit/reporter"
@@ -67,4 +68,22 @@ func TestASessionThatEndsReadsNothingOfItsLastEvent(t *testing.T) {
 		t.Errorf("the session ended with %v", err)
 	}
 	<-loop.ran
+}
+
+type refusedNode struct{ Node[int] }
+
+func (refusedNode) Register(context.Context) error { return coord.ErrRefused }
+
+func (refusedNode) RaiseFence(context.Context, model.Fence, func()) error {
+	return errors.New("the session has begun")
+}
+
+func TestNoSessionBeginsWithAnotherFoundingThatRefusesTheNode(t *testing.T) {
+	u := &Uplink[int]{Client: coord.New(coord.Config{})}
+	u.Open = func(context.Context, *coord.Leader) (Node[int], error) { return refusedNode{}, nil }
+	u.Client.NoteFenced(77)
+	err := u.hold(t.Context(), &coord.Leader{Client: u.Client, Founding: 78})
+	if !errors.Is(err, coord.ErrRefused) {
+		t.Error(err)
+	}
 }

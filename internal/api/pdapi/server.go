@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
@@ -115,10 +116,18 @@ func (s *Server) GetMembers(
 	}
 	answer := MembersOf(group, s.Scheme)
 	if group.Leader != "" {
-		protocol.SetFence(answer.Header, fence)
+		s.nameFence(answer.Header, fence)
 	}
 	nameCluster(answer)
 	return answer, nil
+}
+
+// nameFence gives an answer to GetMembers the leader's fence, and the founding that it belongs to.
+func (s *Server) nameFence(h *pdpb.ResponseHeader, fence leadership.Fence) {
+	protocol.SetFence(h, fence)
+	if origin, _ := leadership.OriginIn(s.Member.State().Records); origin.Founding != 0 {
+		protocol.AddFounding(h, protocol.Founding(origin.Founding))
+	}
 }
 
 // MembersOf describes a group in PD's terms.

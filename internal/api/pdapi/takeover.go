@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // longPollTimeout is how long a storage node's long poll waits for this member to lead.
@@ -59,6 +58,6 @@ func (s *Server) awaitLeading(
 	}
 	group.Leader = group.Name
 	answer := MembersOf(group, s.Scheme)
-	protocol.SetFence(answer.Header, leader.Fence())
+	s.nameFence(answer.Header, leader.Fence())
 	return answer
 }

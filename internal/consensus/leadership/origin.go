@@ -41,6 +41,9 @@ type Origin struct {
 	ID        uint64              `json:"ids_above,string,omitempty"`
 	// Cluster is the cluster's ID, or 0 for a random one.
 	Cluster uint64 `json:"cluster,string,omitempty"`
+	// Founding is the random ID that Cluster has taken the place of, or 0. It tells this cluster
+	// from others with that ID (protocol.Founding). The founding fills it in.
+	Founding uint64 `json:"founding,string,omitempty"`
 	// LeadMillis is how far Timestamp was ahead of the wall clocks. The founding fills it in.
 	LeadMillis int64 `json:"lead_ms,omitempty"`
 }
@@ -90,7 +93,9 @@ func (o Origin) applyTo(s State, wallMillis int64) (State, error) {
 		s.Ceiling = timestamp.At(o.Timestamp.Millis() + 1)
 		s.ClockMillis = max(wallMillis, o.Timestamp.Millis())
 	}
+	o.Founding = 0
 	if o.Cluster != 0 {
+		o.Founding = s.Cluster
 		s.Cluster = o.Cluster
 	}
 	s.IDs = o.ID

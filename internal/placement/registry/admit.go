@@ -33,6 +33,8 @@ type Joiner struct {
 	MaxFormatLevel int
 	// TakenIn is as in protocol.AddTakenIn.
 	TakenIn uint64
+	// FencedBy is nil if the node does not say.
+	FencedBy *protocol.Founding
 	protocol.Join
 }
 
@@ -42,7 +44,7 @@ func JoinerOf(caller trust.Caller, store *metapb.Store) (Joiner, error) {
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
 		Caller: caller, Join: protocol.JoinOf(store),
 		Abilities: protocol.AbilitiesOf(store), TakenIn: protocol.TakenIn(store),
-		Retired: protocol.IsRetired(store),
+		Retired: protocol.IsRetired(store), FencedBy: protocol.FencedBy(store),
 		OtherAddrs: OtherAddrs{
 			Status: store.GetStatusAddress(), Peer: store.GetPeerAddress(),
 		},
@@ -163,8 +165,7 @@ func (t *Table) Admit(
 	if t.Nodes[j.ID] == nil {
 		record.Newcomer = t.needsVetting(j)
 	}
-	number := max(j.Claim.Above, j.Claim.Incarnation.Number)
-	if err := t.CheckNotInherited(record, number); err != nil {
+	if err := t.checkNotInherited(j); err != nil {
 		return nil, err
 	}
 	if err := j.checkDescription(record); err != nil {

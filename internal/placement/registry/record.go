@@ -70,6 +70,9 @@ type Record struct {
 	// refused, since its data may be above the cluster's timestamps. See newcomers.go.
 	Newcomer   bool `json:"newcomer,omitempty"`
 	TurnedAway bool `json:"turned_away,omitempty"`
+	// Unvouched says that it tells no timestamp, and is not known to hold any of the cluster's own
+	// ranges.
+	Unvouched bool `json:"unvouched,omitempty"`
 }
 
 // OtherAddrs are the further addresses that TiKV registers. They are only kept and passed on.

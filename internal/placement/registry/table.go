@@ -51,6 +51,8 @@ type Table struct {
 	Config
 	Nodes  Nodes
 	Stamps Stamps
+	// UnusedFirstRange is the range of the bootstrap if that looked unused, and otherwise 0.
+	UnusedFirstRange rangemap.RangeID
 }
 
 // New returns a table without nodes.
@@ -98,8 +100,9 @@ func (t *Table) CheckMayServe(id rangemap.NodeID, caller trust.Caller) error {
 type Node struct {
 	Record Record
 	Seen   Highest
-	// HasShownRanges says that it has told this leader of a used range while it was a newcomer.
-	HasShownRanges bool
+	// HasShownRanges says that it has told this leader of a range that it may have brought, and
+	// isVouchedFor that one of the cluster's own has had a replica on it in this term.
+	HasShownRanges, isVouchedFor bool
 	// Lists are the last that it has sent in this term. KeepsNoLists says that it never sends any.
 	Lists        *protocol.Serving
 	KeepsNoLists bool

@@ -52,7 +52,9 @@ func dial(dialer port.Dialer, addr string) (*grpc.ClientConn, error) {
 func Register(
 	ctx context.Context, c *coord.Leader, node *metapb.Store, claim pdext.Claim,
 ) (got pdext.RegistrationReply, err error) {
-	r := pdext.Registration{Store: node, Claim: claim, MaxFormatLevel: version.MaxFormatLevel}
+	r := pdext.Registration{
+		Store: c.WithFounding(node), Claim: claim, MaxFormatLevel: version.MaxFormatLevel,
+	}
 	answer, err := coord.Call(ctx, c.PD.PutStore, r.Encode(c.Header()))
 	if err != nil {
 		return got, err

@@ -32,6 +32,7 @@ const (
 	keyWrites      = 'w' // the count of synced batches
 	KeyIDFloor     = 'b' // an ID from the last unverified start
 	KeyFence       = 'f' // the highest fence that a coordinator has shown
+	KeyFounding    = 'F' // the protocol.Founding of the first fence, unless that is unnamed
 	KeyBallot      = 'q' // the highest ballot that a rebuild has shown
 	KeyRebuildTime = 'j' // the timestamp of the last rebuild
 	KeyMuster      = 'g' // the protocol.Muster of the last rebuild, as JSON

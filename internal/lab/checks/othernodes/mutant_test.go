@@ -19,6 +19,8 @@ func TestEachSafeguardOfTheKitIsMissedWhenRemoved(t *testing.T) {
 		{commands, "session.go", "uint64(r.Bytes), r.Term)", "0, r.Term)", "outgrown"},
 		{commands, "step.go", "!after.hasHealthyMajority()", "false", "no majority"},
 		{"TestAFenceOutlasts", "tracker.go", "next.Fence = fence", "", "would know only"},
+		{"TestTheFoundingOf", "tracker.go", "n.client.NoteFenced(n.state.Founding)", "",
+			"tells of the foundings"},
 		{"TestADemandedCheck", "tracker.go", "told.check == begun && err == nil",
 			"err == nil || true", "without the check"},
 		{"TestARangeReportsWhen", "tracker.go", "{ return t.current.Serves }", "{ return true }",
@@ -37,4 +39,11 @@ func TestEachSafeguardOfTheKitIsMissedWhenRemoved(t *testing.T) {
 				CaughtBy(t, "./nodekit", "^"+m.test)
 		})
 	}
+}
+
+func TestASessionWithAnotherFoundingIsMissedWhenAllowed(t *testing.T) {
+	mutant.Mutant{
+		File: "nodekit/uplink/uplink.go", Old: "if leader.IsOfAnotherFounding() {",
+		New: "if false {", Says: "the session has begun",
+	}.CaughtBy(t, "./nodekit/uplink", "^TestNoSessionBegins")
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // routeReader calls the member that led when it was made.
@@ -98,9 +99,9 @@ func (r routeReader) registerNode() *metapb.Peer {
 		return err
 	})
 	labtest.Await(r.t, func() error { // Without a heartbeat, none of its reports would be read.
-		beat := &pdpb.StoreHeartbeatRequest{
-			Header: r.header, Stats: &pdpb.StoreStats{StoreId: id.Id},
-		}
+		empty := protocol.Figures{Stats: &pdpb.StoreStats{StoreId: id.Id}}
+		empty.HighestTimestamp = protocol.NoTimestamp
+		beat := &pdpb.StoreHeartbeatRequest{Header: r.header, Stats: empty.EncodeStats()}
 		answer, err := r.pd.StoreHeartbeat(ctx, beat)
 		if refusal := answer.GetHeader().GetError(); refusal != nil {
 			return fmt.Errorf("its heartbeat is refused: %v", refusal)

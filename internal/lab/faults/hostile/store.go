@@ -120,8 +120,10 @@ func (p *Peer) reportFalsely() string {
 		}
 		for _, leader := range own {
 			// A new node's reports are not read before its first heartbeat.
+			empty := protocol.Figures{Stats: &pdpb.StoreStats{StoreId: leader.StoreId}}
+			empty.HighestTimestamp = protocol.NoTimestamp
 			_, _ = coordinator.StoreHeartbeat(p.ctx, &pdpb.StoreHeartbeatRequest{
-				Header: p.header(), Stats: &pdpb.StoreStats{StoreId: leader.StoreId},
+				Header: p.header(), Stats: empty.EncodeStats(),
 			})
 			p.report(coordinator, &region, leader)
 		}
