@@ -4,7 +4,9 @@
    survivors know nothing. A recovery has only the roll's horizon, or else only wall clocks, which
    are up to SLOW ticks behind the old group's clock. The old group has stopped when it begins.
 
-   A generation has one voter, which may restart with a wall clock that is ahead. */
+   A generation has one voter, which may restart with a wall clock that is ahead.
+
+   With ORACLE_LEAD, the first generation is founded above another oracle that was so far ahead. */
 
 #include "sets.pml"
 
@@ -21,6 +23,18 @@
 #define HAS_ROLL true
 #endif
 
+#ifdef ORACLE_LEAD
+#define ORACLE_HIGHEST (MARGIN + ORACLE_LEAD)
+#else
+#define ORACLE_LEAD 0
+#define ORACLE_HIGHEST 0
+#endif
+#ifdef NO_LOGGED_LEAD
+#define LOGGED_LEAD 0
+#else
+#define LOGGED_LEAD ORACLE_LEAD
+#endif
+
 mtype = { SERVING, DOWN, WAITING };
 mtype phase = SERVING;
 
@@ -30,8 +44,23 @@ byte logged = MARGIN; /* The last reading in the log. */
 byte floor, highest, horizon, wait, estimate;
 
 bit floorCoversEveryTimestamp = true;
+bit beginsAboveOldOracle = true;
 bit clockIsNotAhead = true;
 bit clockCountsTheWait = true;
+
+/* The clock starts in the old oracle's last tick, so only the ceiling is above that oracle. */
+inline found() {
+	d_step {
+		highest = ORACLE_HIGHEST;
+		horizon = highest + 1;
+		clock = now + ORACLE_LEAD;
+		logged = clock;
+#ifndef NO_FOUNDING_FLOOR
+		floor = highest + 1;
+#endif
+		skip
+	}
+}
 
 inline tick() {
 	d_step {
@@ -51,7 +80,8 @@ inline serve() {
 		highest = MAX(highest, MAX(floor, clock + WINDOW));
 		horizon = MAX(horizon, highest + 1);
 		printf("at %d, the timestamp %d is given\n", now, highest);
-		REQUIRE(clockIsNotAhead, clock <= now)
+		REQUIRE(beginsAboveOldOracle, MAX(floor, clock) > ORACLE_HIGHEST);
+		REQUIRE(clockIsNotAhead, clock <= now + ORACLE_LEAD)
 	}
 }
 
@@ -89,8 +119,8 @@ inline planByClocks() {
 
 inline recover(slow, byRoll, leastWait) {
 	d_step {
-		phase == DOWN && (HAS_ROLL || !byRoll) && clock >= slow ->
-		estimate = clock - slow;
+		phase == DOWN && (HAS_ROLL || !byRoll) && clock >= slow + ORACLE_LEAD ->
+		estimate = clock - ORACLE_LEAD - slow + LOGGED_LEAD;
 		if
 		:: byRoll -> planByRoll(leastWait)
 		:: else -> planByClocks()
@@ -118,7 +148,7 @@ inline restart(ahead) {
 #ifdef OLD_LONE_CLOCK
 		clock = MAX(logged, now + ahead);
 #else
-		clock = MAX(logged, now);
+		clock = MAX(logged, now + LOGGED_LEAD);
 #endif
 		printf("at %d, the only voter restarts, and takes the time to be %d\n", now, clock);
 		phase = SERVING
@@ -126,6 +156,9 @@ inline restart(ahead) {
 }
 
 active proctype cluster() {
+#if ORACLE_HIGHEST
+	found();
+#endif
 	do
 	:: tick()
 	:: serve()

@@ -44,6 +44,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestAClusterBeginsAboveItsFloorAndKeepsTime",
 			"P1|from where they should be",
 		},
+		"founding without a ceiling": {
+			[]mutant.Edit{{
+				File: leadership + "origin.go",
+				Old:  "s.Ceiling = timestamp.At(o.Timestamp.Millis() + 1)",
+				New:  "",
+			}},
+			"TestEveryLogHasACeilingAboveTheFloor",
+			"ceiling is below the floor",
+		},
 		"forgetting the lead of the old oracle": {
 			[]mutant.Edit{{
 				File: leadership + "origin.go",

@@ -142,3 +142,18 @@ func TestAFloorFarAheadOfMostClocksIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The clock starts in the floor's own millisecond, so only the ceiling is above it from the start.
+func TestEveryLogHasACeilingAboveTheFloor(t *testing.T) {
+	s := scene{New(1, 3), t}
+	s.Origin.Timestamp = timestamp.At(epochMillis+time.Minute.Milliseconds()) + 7
+	for s.Now() < 5*time.Second {
+		s.Run(time.Millisecond)
+		for _, m := range s.Members {
+			if state := m.node.State(); state.Cluster != 0 && state.Ceiling <= s.Origin.Timestamp {
+				t.Fatalf("at %v, a log's ceiling is below the floor", s.Now())
+			}
+		}
+	}
+	s.mustServe(5 * time.Second)
+}
