@@ -33,7 +33,7 @@ The 17 mutants that moved tests catch died in the simulation too. The suite stil
 | `TestARevokedCertificateLosesItsConnectionsAndStaysRefused` asks for its node's ID. | It assumed 1, which does not hold after an election. |
 | `TestAGatewayOrRelayStartsWithOneHonestMember` and `TestASecuredGroupIsRecoveredByAnAdminOnly` first wait for a roll. | Without one, `recover` now refuses an admin's certificate. |
 | `TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait` and the second restore of `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` give `--off-by`. | Both commands now ask for it, also on real processes. The restore states a time before that of the write. |
-| `TestASeedReplaysExactly` became `TestASeedReplaysExactlyUntilGarbageIsCollected`. | **Weaker.** It failed by chance, and was right to: [a run can depart from its seed](simulated-scenes.md#what-is-left) after a collection. That is not fixed. |
+| `TestASeedReplaysExactly` became `TestASeedReplaysExactlyUntilGarbageIsCollected` for a while. | That was weaker: it had failed by chance, and was right to. [The cause](simulated-scenes.md#what-went-wrong-on-the-way) is fixed, and the test is back unchanged. |
 | Tests with `//suite:steady` get a third seed without pauses. | Each needs a leader that stays, for the reason that its mark gives. They had no planted pauses before either. |
 
 ## The mutant of the founding floor
@@ -1535,7 +1535,7 @@ Every test that is gone is named above. It did not run `check`, and only skimmed
 |---|---|
 | Scenes in simulated time | As strict, with the limits below. A skip fails the scene, a panic in any process ends it, and so does a call that is not simulated. Each of P1 to P9 keeps a real scene. |
 | `late-time-is-followed` | **It checked less, and is mended.** It had no control run. With `ageOfReading` returning 0, its scene passed. The new control run fails then. |
-| `TestASeedReplaysExactlyUntilGarbageIsCollected` | **It checks less, and the old test was right,** so this is no replacement as strict. It hides no fault of the product. But most scenes collect garbage, so nothing now checks that they repeat, and one can fail by chance. The old test should return with the fix. |
+| `TestASeedReplaysExactlyUntilGarbageIsCollected` | It checked less, and the old test was right. The old test has since returned, with the fix. |
 | `uncounted-leader-grants`, and the limits of late proofs | As strict. The first has a control run. The limits only refuse more. |
 | Kept seeds and shared builds | As strict. A kept seed must fail with the expected words, or the search runs. A mutant that a shared build lacked would pass, and so fail its test. |
 | The three tests of witnesses at level 1 | **They check less.** No scene takes those steps at level 2 or 3, where the restore is refused. The two with a drained node were tried, and still catch their bugs. |

@@ -32,6 +32,9 @@ Every seeded build has these edits, and an environment variable turns them on. S
   after a count of allocated bytes, since they empty pools, and a new map draws a number too.
 - **One of 20 scenes did not replay exactly.** In a trace of its system calls, 3 runs of 28 differed from the rest. That count of allocations included the runtime's caches
   of type assertions and of sudogs, which fill by chance. With those left out, 20 runs of 20 agreed, also in the bytes allocated.
+- **Three runs in 96 left their seed just after a collection.** We blamed finalizers, then pools and weak caches, and for a while shortened the test of replays so that it ended before
+  the first collection. A log of every allocation's stack for 100 ms after each collection showed the cause at once: all three parted at the work gate's question of how many
+  goroutines are runnable. The answer counted the runtime's own, which a collection wakes by the real clock. Now it counts only the scene's, and 200 runs of 200 agreed.
 - **Package-level variables are shared.** Seven must differ, among them the environment and the log. Go's scheduler exchanges them when it turns to another process.
   That took 60 lines, and no edit of the product.
 - **Errors would have made tests vacuous.** `Node.Usage` counts what it cannot read as zero, so a bound on memory would always hold. Whatever is missing therefore ends the scene,
@@ -105,9 +108,6 @@ The scenes of [retired-witness](bugs/retired-witness.md) and [tombstone-returns]
 
 ## What is left
 
-- **A run can still depart from its seed just after a collection.** With five collections forced in 6 s, 3 runs of 25 did. With finalizers drained first, 2 of 50 did,
-  which may be chance. In the one trace, the first difference came 5 ms after the first collection: three more allocations, and another state of the random stream. The cause is not known.
-  Most scenes allocate the 192 MiB that start a collection. So if a failure does not replay, run its command again.
 - A change to the product changes what each seed does. So a scene that fails on a few seeds in a hundred can still fail a later commit, though it then fails every time. `-fresh` looks for those.
   Three passes on further seeds with pauses, of 406 scenes each, had two such failures, both dealt with above.
 - About 50 tests need a build at format level 1 or of an old release, and stay real.

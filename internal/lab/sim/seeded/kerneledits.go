@@ -53,6 +53,18 @@ var kernelEdits = []mutant.Edit{
 	{File: "runtime/proc.go", Old: "func LockOSThread() {",
 		New: "func LockOSThread() {\nif simOS { return }"},
 
+	// The work gate asks how many goroutines are runnable. The runtime's own, such as the one that
+	// returns memory after a collection, wake by the real clock, so they do not count.
+	{File: "runtime/metrics.go", Old: "\t// Account for Gs that are in _Gsyscall without a P.",
+		New: `if simOS {
+			a.gRunnable = 0
+			forEachGRace(func(gp *g) {
+				if gp.bubble != nil && readgstatus(gp) == _Grunnable {
+					a.gRunnable++
+				}
+			})
+		}`},
+
 	// A map cannot hold over 1,000 keys that hash alike, and a scene has larger maps of pointers.
 	// So each object is stamped with a byte that counts allocations, and its pointers hash by that.
 	// The runtime's caches of type assertions and of sudogs fill by chance, so they do not count.

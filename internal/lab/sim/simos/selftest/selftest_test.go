@@ -40,7 +40,7 @@ func mustSimulate(t *testing.T, seed uint64) string {
 }
 
 //suite:real It starts the simulation itself.
-func TestASeedReplaysExactlyUntilGarbageIsCollected(t *testing.T) {
+func TestASeedReplaysExactly(t *testing.T) {
 	if labtest.Simulated {
 		printAFailover(t)
 		return
@@ -54,7 +54,7 @@ func TestASeedReplaysExactlyUntilGarbageIsCollected(t *testing.T) {
 	}
 }
 
-// printAFailover allocates too little for a collection, and prints times to the nanosecond.
+// printAFailover allocates enough for several collections, and prints times to the nanosecond.
 func printAFailover(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1, Stores: 3})
 	certs, err := client.LoadCertificates(c.Certs(trust.Gateway))
@@ -63,10 +63,11 @@ func printAFailover(t *testing.T) {
 	gateway, err := client.Dial(labtest.Context(t), c.Addrs(), secured)
 	labtest.Must(t, err)
 	defer gateway.Close()
-	for range 2 {
+	for range 5 {
 		leader := labtest.Leader(t, c)
 		leader.Kill()
 		for range 20 {
+			garbage = make([]byte, 8<<20)
 			ts, err := gateway.Timestamp(labtest.Context(t))
 			labtest.Must(t, err)
 			fmt.Println(leader.Name, ts, time.Now().UnixNano())
@@ -75,6 +76,8 @@ func printAFailover(t *testing.T) {
 		labtest.Must(t, c.Start(labtest.Context(t)))
 	}
 }
+
+var garbage []byte
 
 //suite:real It starts the simulation itself.
 func TestOnlyEveryThirdSeedHasChanceElections(t *testing.T) {
