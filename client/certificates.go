@@ -16,15 +16,17 @@ import (
 // Certificates is a certificate directory, as `meridian cert issue` writes it: ca.crt, tls.crt and
 // tls.key. A Kubernetes TLS secret has the same files. It is safe for concurrent use.
 //
-// Each TLS handshake reads tls.crt and tls.key again, so a renewal needs no restart. If they are
-// unusable at that moment, as they are halfway through a renewal, the last good pair is used. The
-// authorities in ca.crt are read only once.
+// Each TLS handshake looks whether tls.crt or tls.key has changed, so a renewal needs no restart.
+// If they are unusable at that moment, as they are halfway through a renewal, the last good pair is
+// used. The authorities in ca.crt are read only once.
 type Certificates struct {
 	dir         string
 	authorities *x509.CertPool
 	// current is the last pair that was whole and valid.
 	current atomic.Pointer[tls.Certificate]
 	reading reread.Gate
+	// stamp is from before current was read.
+	stamp reread.Stamp
 	// patience is how long a reading may take before others stop waiting for it.
 	patience time.Duration
 }
@@ -96,6 +98,10 @@ func (c *Certificates) readAuthorities() error {
 
 // readPair replaces the current pair, if the one in the directory is valid.
 func (c *Certificates) readPair() error {
+	stamp := reread.StampOf(c.dir, "tls.crt", "tls.key")
+	if stamp.Matches(c.stamp) {
+		return nil
+	}
 	pair, err := reread.KeyPair(
 		filepath.Join(c.dir, "tls.crt"), filepath.Join(c.dir, "tls.key"))
 	if err != nil {
@@ -117,5 +123,6 @@ func (c *Certificates) readPair() error {
 		return err
 	}
 	c.current.Store(&pair)
+	c.stamp = stamp
 	return nil
 }

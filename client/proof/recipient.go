@@ -50,7 +50,7 @@ func NewRecipient() (*Recipient, error) {
 	return recipientOf(private)
 }
 
-// ParseRecipient takes a private key of 32 bytes. It is for test vectors.
+// ParseRecipient takes a private key of 32 bytes.
 func ParseRecipient(private []byte) (*Recipient, error) {
 	parsed, err := ecdh.X25519().NewPrivateKey(private)
 	if err != nil {
@@ -78,6 +78,9 @@ func idOf(public []byte) ([]byte, error) {
 // Public is what the gateway sends when it asks a member for a key.
 func (r *Recipient) Public() []byte { return r.private.PublicKey().Bytes() }
 
+// Private is the key with which the gateway also opens its admissions (package admission).
+func (r *Recipient) Private() *ecdh.PrivateKey { return r.private }
+
 // Claim makes the claim for a batch. Nobody else may have been able to predict the nonce before the
 // batch's requests arrived.
 func (r *Recipient) Claim(nonce [NonceSize]byte, count uint32) (c Claim) {
@@ -87,9 +90,33 @@ func (r *Recipient) Claim(nonce [NonceSize]byte, count uint32) (c Claim) {
 	return c
 }
 
-// Seal returns the member's Key for the Recipient with this public key, encrypted to it.
-func (i *Issuer) Seal(public []byte) ([]byte, error) {
+// KeyFor returns the member's encoded Key for the Recipient with this public key. It may be sent
+// only in a way that takes the private key to read.
+func (i *Issuer) KeyFor(public []byte) (encoded []byte, _ error) {
 	id, err := idOf(public)
+	if err != nil {
+		return nil, err
+	}
+	mac := i.master.derive(id)
+	for _, number := range []uint64{i.Cluster, i.Generation, mac.mark, mac.low, mac.high} {
+		encoded = le.AppendUint64(encoded, number)
+	}
+	return encoded, nil
+}
+
+// ParseKey is the inverse of KeyFor.
+func ParseKey(encoded []byte) (Key, error) {
+	if len(encoded) != encodedKeySize {
+		return Key{}, errors.New("a key for proofs has the wrong length")
+	}
+	mac := macKeyFrom(encoded[3*8:])
+	mac.mark = le.Uint64(encoded[2*8:]) & markBits
+	return Key{Cluster: le.Uint64(encoded), Generation: le.Uint64(encoded[8:]), mac: mac}, nil
+}
+
+// Seal returns the result of KeyFor, encrypted to that public key.
+func (i *Issuer) Seal(public []byte) ([]byte, error) {
+	encoded, err := i.KeyFor(public)
 	if err != nil {
 		return nil, err
 	}
@@ -101,11 +128,6 @@ func (i *Issuer) Seal(public []byte) ([]byte, error) {
 	aead, err := agree(once, public, slices.Concat(sender, public))
 	if err != nil {
 		return nil, err
-	}
-	mac := i.master.derive(id)
-	var encoded []byte
-	for _, number := range []uint64{i.Cluster, i.Generation, mac.mark, mac.low, mac.high} {
-		encoded = le.AppendUint64(encoded, number)
 	}
 	return aead.Seal(sender, make([]byte, aead.NonceSize()), encoded, nil), nil
 }
@@ -121,12 +143,10 @@ func (r *Recipient) Open(sealed []byte) (Key, error) {
 		return Key{}, err
 	}
 	encoded, err := aead.Open(nil, make([]byte, aead.NonceSize()), sealed[publicSize:], nil)
-	if err != nil || len(encoded) != encodedKeySize {
+	if err != nil {
 		return Key{}, errors.New("a sealed key is damaged, or is for another gateway")
 	}
-	mac := macKeyFrom(encoded[3*8:])
-	mac.mark = le.Uint64(encoded[2*8:]) & markBits
-	return Key{Cluster: le.Uint64(encoded), Generation: le.Uint64(encoded[8:]), mac: mac}, nil
+	return ParseKey(encoded)
 }
 
 // agree returns a cipher that seals one message only, so its nonce can be zero.

@@ -1,13 +1,8 @@
 package trust
 
 import (
-	"crypto"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/asn1"
-	"fmt"
 	"time"
 
 	"github.com/ledgerline/meridian/client/statement"
@@ -15,26 +10,10 @@ import (
 
 // Sign wraps a statement so that Verify can tell who made it. It reads no file.
 func (id *Identity) Sign(said []byte) (signed []byte, err error) {
-	out := statement.Signed{Statement: said}
 	if id == nil {
-		return asn1.Marshal(out)
+		return asn1.Marshal(statement.Signed{Statement: said})
 	}
-	cert := id.current.Load().cert
-	out.Chain = cert.Certificate
-	text := out.Text()
-	switch key := cert.PrivateKey.(type) {
-	case ed25519.PrivateKey:
-		out.Signature = ed25519.Sign(key, text)
-	case crypto.Signer:
-		digest := sha256.Sum256(text)
-		out.Signature, err = key.Sign(rand.Reader, digest[:], crypto.SHA256)
-	default:
-		err = fmt.Errorf("a key of type %T cannot sign", key)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return asn1.Marshal(out)
+	return statement.Sign(&id.current.Load().cert, said)
 }
 
 // Verify unwraps what Sign has made. It accepts the certificates that a handshake would accept now.
@@ -64,7 +43,7 @@ func (id *Identity) verify(signed []byte, mayHaveExpired bool) ([]byte, Caller, 
 				at = cert.NotAfter
 			}
 		}
-		if err := verifyClient(chain, id.current.Load().authorities, at); err != nil {
+		if _, err := chainsOf(chain, id.current.Load().authorities, at); err != nil {
 			return err
 		}
 		return id.revoked.check(chain[0])
