@@ -50,7 +50,11 @@ type givenKey struct {
 // openKeys needs no lock.
 func openKeys(recipient *proof.Recipient, sealed []revoked.SealedKey) (keys []givenKey) {
 	for _, s := range sealed[:min(len(sealed), maxKeysOfGiver)] {
-		if key, err := recipient.Open(s.Sealed); err == nil {
+		key, err := proof.ParseKey(s.Plain)
+		if s.Plain == nil {
+			key, err = recipient.Open(s.Sealed)
+		}
+		if err == nil {
 			keys = append(keys, givenKey{key, s.VoidedBy})
 		}
 	}

@@ -94,7 +94,8 @@ func TestEveryKindOfKeyAppliesAndAdmits(t *testing.T) {
 		e.application = must(Apply(e.ca.issueFor("gateway", key), newKey()))
 		member := e.ca.issueFor("member", key)
 		from, contents, err := e.application.Open(e.admit(must(NewSealer(member))), e.ca.verify)
-		if err != nil || string(contents) != secret || !bytes.Equal(from.Raw, member.Certificate[0]) {
+		isGood := err == nil && bytes.Equal(from.Raw, member.Certificate[0])
+		if !isGood || string(contents) != secret {
 			t.Errorf("a %T gets %q: %v", key, contents, err)
 		}
 	}

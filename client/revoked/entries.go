@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"math/big"
+	"slices"
 	"strings"
 )
 
@@ -27,6 +28,11 @@ func SerialEntry(serial *big.Int, issuerTag string) string {
 func EntriesOf(cert *x509.Certificate) []string {
 	e := entriesOf(cert)
 	return []string{e.issued, e.serial, e.holder}
+}
+
+// IsMember says whether a certificate has the role member.
+func IsMember(cert *x509.Certificate) bool {
+	return slices.Equal(cert.Subject.OrganizationalUnit, []string{"member"})
 }
 
 // entries are the ways in which a list can name a certificate.

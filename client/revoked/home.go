@@ -34,6 +34,8 @@ type Home struct {
 	Tunnel Dial
 	// Line, if set, says whether a session can carry the polls to an address. See line.go.
 	Line func(addr string) Line
+	// Applicant, if set, takes the place of polls and tunnels wherever the servers allow.
+	Applicant Applicant
 	// Relays, if set, returns the relays that the process uses. They need not be seeds.
 	Relays func() []string
 	// DialGap, if set, is how long the process may wait for its turn to connect to a member.

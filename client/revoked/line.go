@@ -23,6 +23,8 @@ type Line struct {
 	IsWanted bool
 	// HasFailed says that the last try has failed, and IsOpen that the present one has not.
 	HasFailed, IsOpen bool
+	// IsSpeaking says that the session is open, and has no connection. See applicant.go.
+	IsSpeaking bool
 	// Carrier is nil unless the session is open, and takes polls.
 	Carrier Carrier
 	// Changed is closed once any of this may be out of date.
@@ -47,6 +49,8 @@ func (w *Watcher) carrierTo(addr string, own Carrier, isOwnOpen bool) (Carrier, 
 	for isOverdue := false; ; {
 		line := w.screen.home.Line(addr)
 		switch {
+		case line.IsSpeaking:
+			return nil, errIsSpeaking
 		case line.Carrier != nil:
 			return line.Carrier, nil
 		case line.IsOpen || isOwnOpen:

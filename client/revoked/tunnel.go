@@ -1,15 +1,17 @@
 package revoked
 
-// A gateway may reach only relays. It then polls the members through the relays' tunnels, with a
-// TLS connection of its own, so a relay can withhold a list but cannot change one.
+// A gateway may reach only relays. It then applies to the members through those. If they are of
+// release 0.2.0, or it is a lone Router, it polls through the relays' tunnels, with a TLS
+// connection of its own. Either way a relay can withhold a list, but cannot change one.
 //
-// A tunnel is too short for a long poll, and costs two handshakes. So the gateway keeps a long poll
-// at the relay itself, for the length of the relay's list. That is only a hint of when to ask the
-// members. Each relay has its own schedule, so that a stolen one cannot delay the others.
+// That costs a handshake or two. So the gateway follows the length of the relay's own list, in its
+// session or with a long poll. That is only a hint of when to ask the members. Each relay has its
+// own schedule, so that a stolen one cannot delay the others.
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -29,9 +31,42 @@ const (
 	relayGrace = 8 * time.Second
 )
 
-// PollThrough asks the member to which a relay's tunnel leads. It fails unless a member has given
-// its list.
+// PollThrough asks the members through a relay. It fails unless one has given its list.
 func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
+	_, err := w.pollThrough(ctx, relay)
+	return err
+}
+
+// SearchThrough is PollThrough until isDone. An application reaches all members at once, but a
+// tunnel leads to one of the relay's choice, so it takes up to that many tunnels. It gives up at
+// the first failure, since the relay may be a thief that lets every tunnel time out.
+func (w *Watcher) SearchThrough(
+	ctx context.Context, relay string, tunnels int, isDone func() bool,
+) {
+	if isDone() {
+		return
+	}
+	hasOld, err := w.pollThrough(ctx, relay)
+	for ; tunnels > 1 && hasOld && err == nil && !isDone(); tunnels-- {
+		err = w.pollTunnel(ctx, relay)
+	}
+}
+
+func (w *Watcher) pollThrough(ctx context.Context, relay string) (hasOld bool, _ error) {
+	heard, hasOld, err := w.applyThrough(ctx, relay)
+	if hasOld {
+		err = w.pollTunnel(ctx, relay)
+	} else if err == nil {
+		err = errors.New("it has brought no member's admission")
+	}
+	if heard {
+		return hasOld, nil
+	}
+	return hasOld, err
+}
+
+// pollTunnel asks the member to which a relay's tunnel leads.
+func (w *Watcher) pollTunnel(ctx context.Context, relay string) error {
 	transport := newTransport(ctx, w.screen.home.Tunnel, relay)
 	defer transport.CloseIdleConnections()
 	q := w.newQuestion(w.lacksWordFrom(relay) || w.isDue())
@@ -67,6 +102,12 @@ func (w *Watcher) meetRelay(addr string) {
 		w.relays[addr] = true
 	}
 	w.mu.Unlock()
+	applicant := w.screen.home.Applicant
+	if isNew && applicant != nil {
+		hasWord := func() bool { return !w.awaitsFirstWord() }
+		applicant.Settle(w.life, hasWord) // The relay may be bringing the members' words now.
+		isNew = !hasWord()
+	}
 	if isNew && w.NeedsTunnels() {
 		_ = w.PollThrough(w.life, addr) // followRelay tries again.
 	}
@@ -146,8 +187,18 @@ func (w *Watcher) awaitHints(ctx context.Context, addr string, hints chan<- stru
 	transport := newTransport(ctx, w.dial, addr)
 	defer transport.CloseIdleConnections()
 	known := "0"
+	var heardAt time.Time
 	for pause := time.Duration(0); sleep(ctx, pause); {
-		answer, _, err := poll(ctx, transport, addr+CountPath, url.Values{"known": {known}})
+		var answer Word
+		var err error
+		if home := w.screen.home; home.Applicant != nil && home.Line(addr).IsSpeaking {
+			transport.CloseIdleConnections()
+			answer, err = home.Applicant.AwaitWord(ctx, addr, heardAt)
+			heardAt = answer.AskedAt
+		} else {
+			query := url.Values{"known": {known}}
+			answer.Answer, _, err = poll(ctx, transport, addr+CountPath, query)
+		}
 		if err != nil {
 			pause = min(2*max(pause, retryPause), refusedPause)
 			continue

@@ -4,7 +4,6 @@ package revocation
 // voids a key travels the same way as the keys. Package proof says what they are for.
 
 import (
-	"encoding/hex"
 	"fmt"
 
 	"github.com/ledgerline/meridian/client/proof"
@@ -21,21 +20,21 @@ func keysVersion(self Member) string {
 	return version
 }
 
-// sealKeys takes a gateway's public key in hexadecimal.
-func sealKeys(self Member, recipient string) (keys []revoked.SealedKey, err error) {
-	public, err := hex.DecodeString(recipient)
-	if err != nil {
-		return nil, err
-	}
+// keysFor takes a gateway's public key. It seals each key, unless an admission will seal them all.
+func keysFor(self Member, public []byte, mustSeal bool) (keys []revoked.SealedKey, err error) {
 	state := self.State()
 	for _, secret := range self.Secrets() {
 		issuer := proof.NewIssuer(secret.Bytes, state.Cluster, state.Generation)
-		sealed, err := issuer.Seal(public)
+		key := revoked.SealedKey{VoidedBy: revoked.EntriesOf(secret.Certificate)}
+		if mustSeal {
+			key.Sealed, err = issuer.Seal(public)
+		} else {
+			key.Plain, err = issuer.KeyFor(public)
+		}
 		if err != nil {
 			return nil, err
 		}
-		voidedBy := revoked.EntriesOf(secret.Certificate)
-		keys = append(keys, revoked.SealedKey{Sealed: sealed, VoidedBy: voidedBy})
+		keys = append(keys, key)
 	}
 	return keys, nil
 }

@@ -44,6 +44,8 @@ type List struct {
 	identity *trust.Identity
 	tally    *revoked.Tally
 	watcher  *revoked.Watcher
+	// endorsers is nil except in a member.
+	endorsers *endorsers
 	// cluster is the process's own, or zero until it has one.
 	cluster func() uint64
 	// path is empty in a relay, which has no disk.
@@ -55,6 +57,8 @@ type List struct {
 	mu sync.Mutex
 	// grew is closed, and replaced, when a revocation is added or the keys change.
 	grew chan struct{}
+	// announce tells the frontend its version. See announceTo.
+	announce func()
 }
 
 // Open applies the revocations that are kept in dir, which is empty for a relay. Call it before the
@@ -101,6 +105,7 @@ func (l *List) FollowLog(ctx context.Context, self Member) {
 			announced = version
 			l.answerPolls()
 		}
+		l.announceVersion()
 	}
 }
 
@@ -146,6 +151,7 @@ func (l *List) obey(confirmed, unconfirmed []string) {
 	grew := l.identity.Revoke(convert[trust.Revocation](confirmed)...)
 	l.identity.Suspend(convert[trust.Revocation](unconfirmed))
 	l.obeyed.Store(int64(len(confirmed) + len(unconfirmed)))
+	l.announceVersion()
 	if !grew {
 		return
 	}

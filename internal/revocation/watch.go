@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -24,7 +25,7 @@ import (
 // The function nodes returns a new list of the storage nodes' addresses.
 func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, nodes func() []string) {
 	l.HandleEndorsements(mux)
-	endorsers := l.newEndorsers(gate, self.Addrs, nodes)
+	l.endorsers = l.newEndorsers(gate, self.Addrs, nodes)
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
@@ -36,10 +37,10 @@ func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, node
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
 		if query.Has("recipient") && self.State().Cluster == 0 { // It can make no key yet.
-			http.Error(w, "this member is still catching up", http.StatusServiceUnavailable)
+			http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"))
+		endorsement := l.endorsers.fetch(r.Context(), query.Get("nonce"))
 		known := l.hold(r, func() string { return current().Version })
 		// The version is read first. If the rest is newer, the next poll is answered at once.
 		answer := struct {
@@ -55,7 +56,11 @@ func (l *List) Handle(mux *http.ServeMux, self Member, gate *workgate.Gate, node
 		if answer.Version == known {
 			answer.Revoked = nil
 		} else if query.Has("recipient") {
-			answer.Keys, err = sealKeys(self, query.Get("recipient"))
+			var public []byte
+			public, err = hex.DecodeString(query.Get("recipient"))
+			if err == nil {
+				answer.Keys, err = keysFor(self, public, true)
+			}
 		}
 		if err != nil {
 			http.Error(w, "the recipient must be an X25519 public key, in hexadecimal: "+

@@ -36,7 +36,8 @@ func TestARememberedChainEndsAsAnyOtherDoes(t *testing.T) {
 			t.Error("an expired chain is remembered as good")
 		}
 		must(0, lasting())
-		other := issue(t, must(NewAuthority(t.TempDir())), t.TempDir(), Caller{Member, "m"}, time.Hour)
+		otherCA := must(NewAuthority(t.TempDir()))
+		other := issue(t, otherCA, t.TempDir(), Caller{Member, "m"}, time.Hour)
 		for _, name := range []string{CAFile, CertFile, KeyFile} {
 			must(0, os.Rename(filepath.Join(other, name), filepath.Join(dir, name)))
 		}

@@ -27,19 +27,21 @@ const (
 	Endorsements
 	// LookupFrames are the fast lane's. They would wait for a second behind a storm of Lookups.
 	LookupFrames
+	// Admissions are for gateways that start (package contactdesk).
+	Admissions
 	classCount
 )
 
 // weights says how classes that all have work waiting share the budget.
 var weights = [classCount]int{
 	Heartbeats: 64, Reports: 8, Lookups: 4, RouteChanges: 4, RoutePages: 1, Dashboard: 1,
-	Endorsements: 1, LookupFrames: 8,
+	Endorsements: 1, LookupFrames: 8, Admissions: 4,
 }
 
 func (c Class) String() string {
 	return [...]string{
 		"heartbeats", "reports", "lookups", "route_changes", "route_pages", "dashboard",
-		"endorsements", "lookup_frames",
+		"endorsements", "lookup_frames", "admissions",
 	}[c]
 }
 

@@ -9,12 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/api/gateways"
 	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/api/metrics/coordmetrics"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
 	"github.com/ledgerline/meridian/internal/cmdline"
+	"github.com/ledgerline/meridian/internal/contactdesk"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/feedserver"
@@ -129,6 +131,8 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	d.TakeCalls(mux)
 	d.TakeLookups(gate, func(lookup *frontend.Lookup) { forwarder.RelayLookUp(d.Relays(), lookup) })
 	startFeed(ctx, feedserver.Config{Dialer: dialer, Gate: gate}, group, d)
+	desk := contactdesk.New(m, id, gate, d, revoked.RelaysWord(d.SetRevocations))
+	go desk.Serve(p.Magic(admission.Magic))
 	go d.Serve(p.LightMagic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
 	go relay.Server().Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))
