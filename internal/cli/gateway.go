@@ -66,8 +66,9 @@ func printGateways(fleet gateways.Fleet) {
 	}
 	t.Flush()
 	if len(fleet.Unanswered) > 0 {
-		fmt.Fprintf(os.Stderr, "The gateways of %s are missing. Upgrade each, and let the members "+
-			"connect to it.\n", words.List("frontend", fleet.Unanswered))
+		fmt.Fprintf(os.Stderr, "Any gateways of %s are missing. Each is down, cut off from the "+
+			"member that was asked, or of release 0.2.0: see `meridian status`.\n",
+			words.List("frontend", fleet.Unanswered))
 	}
 }
 

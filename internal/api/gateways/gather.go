@@ -24,7 +24,7 @@ const maxCalls = 32
 type Fleet struct {
 	// Gateways are in order of name.
 	Gateways []Gateway `json:"gateways"`
-	// Unanswered has the addresses of the running frontends whose gateways are not known.
+	// Unanswered has the addresses of the frontends whose gateways are not known.
 	Unanswered []string `json:"unanswered_frontends,omitempty"`
 }
 
@@ -41,16 +41,32 @@ func NewGatherer(own *frontend.Frontend, dialer port.Dialer) *Gatherer {
 	return &Gatherer{own: own, frontends: dialer.HTTP()}
 }
 
-// All returns the gateways of the frontends that answer before ctx ends.
-func (g *Gatherer) All(ctx context.Context) Fleet { return g.gather(ctx, false) }
+// All returns the gateways of the frontends that answer before ctx ends. known has the addresses of
+// those that have lately been heard of. One that has left the roster is not asked, but is named,
+// since it may be only cut off from this member and still have gateways.
+func (g *Gatherer) All(ctx context.Context, known []string) Fleet {
+	running := g.running()
+	fleet := g.gather(ctx, running, false)
+	for _, addr := range known {
+		if !slices.ContainsFunc(running, func(f fastlane.Frontend) bool { return f.Addr == addr }) {
+			fleet.Unanswered = append(fleet.Unanswered, addr)
+		}
+	}
+	return fleet
+}
 
 // Failing is like All, but has only examples of the gateways that name a failing node.
-func (g *Gatherer) Failing(ctx context.Context) Fleet { return g.gather(ctx, true) }
+func (g *Gatherer) Failing(ctx context.Context) Fleet { return g.gather(ctx, g.running(), true) }
 
-func (g *Gatherer) gather(ctx context.Context, onlyFailing bool) (fleet Fleet) {
-	running := slices.DeleteFunc(g.own.Frontends(), func(f fastlane.Frontend) bool {
+func (g *Gatherer) running() []fastlane.Frontend {
+	return slices.DeleteFunc(g.own.Frontends(), func(f fastlane.Frontend) bool {
 		return f.Flags&fastlane.IsDown != 0
 	})
+}
+
+func (g *Gatherer) gather(
+	ctx context.Context, running []fastlane.Frontend, onlyFailing bool,
+) (fleet Fleet) {
 	lists := make([][]Gateway, len(running))
 	failures := make([]error, len(running))
 	var calls errgroup.Group

@@ -24,7 +24,11 @@ import (
 func (ch *Checker) Gateways(ctx context.Context) gateways.Fleet {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return ch.gateways.All(ctx)
+	var known []string
+	for _, f := range ch.member.Survey().Frontends {
+		known = append(known, f.Addr)
+	}
+	return ch.gateways.All(ctx, known)
 }
 
 // askFailingGateways waits only briefly, since a frozen relay must not hold up the overview.

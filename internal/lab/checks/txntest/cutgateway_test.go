@@ -146,6 +146,32 @@ func TestStatusBlamesNoLinkForANodeThatWasDown(t *testing.T) {
 	}
 }
 
+// A frontend that the members do not hear may be only cut off, and still have gateways.
+func TestTheGatewayListNamesAFrontendThatIsNotHeard(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Relays: 1})
+	relay := c.Relays[0]
+	awaitStatus := func(text string) {
+		labtest.Await(t, func() error {
+			if out, err := operate(t, c, "status"); !strings.Contains(out, text) {
+				return fmt.Errorf("status lacks %q: %s, %v", text, out, err)
+			}
+			return nil
+		})
+	}
+	awaitStatus(relay.Addr)
+	relay.Freeze()
+	awaitStatus("no more reports from relay")
+	labtest.Await(t, func() error {
+		out, err := operate(t, c, "gateway", "list", "--json")
+		var fleet gateways.Fleet
+		isRead := json.Unmarshal([]byte(out), &fleet) == nil
+		if !isRead || !slices.Contains(fleet.Unanswered, relay.Addr) {
+			return fmt.Errorf("the list passes for complete: %s, %v", out, err)
+		}
+		return nil
+	})
+}
+
 func TestAMutantThatReportsNoLostCallIsCaught(t *testing.T) {
 	mutant.Caught(t, "./internal/lab/checks/txntest", "TestStatusNamesAGateway",
 		"status does not name the cut", mutant.Edit{
