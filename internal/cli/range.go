@@ -94,8 +94,14 @@ func printRanges(ranges []admin.Range) {
 				nodes[len(nodes)-1] += "(" + replicaState(replica) + ")"
 			}
 		}
-		t.row(r.ID, keytext.Span(r.Start, r.End), words.Size(r.Bytes), r.Leader,
-			strings.Join(nodes, ","), r.Load.ReadKeys, r.Load.WriteKeys)
+		ifCurrent := func(value any) any {
+			if r.IsOutdated {
+				return "unknown"
+			}
+			return value
+		}
+		t.row(r.ID, keytext.Span(r.Start, r.End), words.Size(r.Bytes), ifCurrent(r.Leader),
+			strings.Join(nodes, ","), ifCurrent(r.Load.ReadKeys), ifCurrent(r.Load.WriteKeys))
 	}
 }
 

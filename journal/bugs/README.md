@@ -589,6 +589,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [nodes-blamed-for-slow-member](nodes-blamed-for-slow-member.md): `status` blamed the storage nodes for a member's slow syncs.
 - [revoke-skips-relays](revoke-skips-relays.md): `cert revoke --wait` said "in force everywhere", and had asked no relay.
 - [handover-called-lost-majority](handover-called-lost-majority.md): a command that met a planned handover said that the majority was lost.
+- [gateway-list-skips-unheard-frontend](gateway-list-skips-unheard-frontend.md): `gateway list` left out the gateways of a frontend that was cut off, and did not say so.
+- [range-list-shows-old-load](range-list-shows-old-load.md): `range list` gave a dead node as the leader of a stopped range, with its last load.
 - [healthy-beside-cut-gateway](healthy-beside-cut-gateway.md): `status` said HEALTHY while a gateway's calls to one node kept failing.
 - [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.

@@ -25,12 +25,15 @@ type Range struct {
 	rangemap.Range
 	Start keytext.Key `json:"start"`
 	End   keytext.Key `json:"end"`
+	// IsOutdated is set in a list, on a range that is not known to be served. Such a range sends no
+	// reports, so its leader and its load are only the last that it did report.
+	IsOutdated bool `json:"outdated,omitempty"`
 }
 
 // RangeOf copies a range, so that it can be used after the range map's lock is released.
 func RangeOf(r *rangemap.Range) Range {
 	kept := r.Clone()
-	return Range{kept, kept.Start, kept.End}
+	return Range{Range: kept, Start: kept.Start, End: kept.End}
 }
 
 // ExplainedRange is a range, where it lives, and why it does or does not move.

@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -53,7 +54,11 @@ func (s *Server) listRanges(r *http.Request, leader *placement.Leader) (any, err
 		return nil, err
 	}
 	search.Dial = s.dialer.Machine.Dial
-	return search.First(r.Context(), leader)
+	ranges, err := search.First(r.Context(), leader)
+	if err != nil {
+		return nil, err
+	}
+	return ranges, markOutdated(r.Context(), leader, ranges)
 }
 
 func listHot(r *http.Request, leader *placement.Leader) (any, error) {
@@ -61,9 +66,32 @@ func listHot(r *http.Request, leader *placement.Leader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Top(r.Context(), leader, func(r *rangemap.Range) int64 {
+	ranges, err := s.Top(r.Context(), leader, func(r *rangemap.Range) int64 {
 		return planner.Traffic(r.Load)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return ranges, markOutdated(r.Context(), leader, ranges)
+}
+
+func markOutdated(ctx context.Context, leader *placement.Leader, ranges []admin.Range) error {
+	nodes, err := nodesOf(ctx, leader)
+	if err != nil {
+		return err
+	}
+	for i := range ranges {
+		ranges[i].IsOutdated = !nodes.Assess(&ranges[i].Range).SeemsServed()
+	}
+	return nil
+}
+
+func nodesOf(ctx context.Context, leader *placement.Leader) (nodes availability.Nodes, err error) {
+	err = leader.Inspect(ctx, func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
+		nodes = availability.NodesOf(leader, v, p, now)
+		return nil
+	})
+	return nodes, err
 }
 
 func (s *Server) explainRange(r *http.Request, leader *placement.Leader) (any, error) {
