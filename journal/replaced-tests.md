@@ -1505,6 +1505,16 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 | `TestASuspendedPairWaitsForItsWitnessAfterARestore`, `TestADrainedNodeStillExposesAnOldDiskAfterARestore`, `TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore` | They run at format level 1. With a roll, their restore is now refused. | The same steps and assertions, but **no longer at level 2.** |
 | Tests and scenarios in which half of the keepers are away and return, such as `TestRemovedMajorityIsTakenBackAfterARestore`, `TestNodeRemoveSparesTheMajorityOfARangeThatHasNoRoute`, `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and `TestPDsHTTPAPIGivesNoRouteFromBeforeARecovery` | They pass `--ignore-store` for those nodes, which is the one way left to reach their scenes. | The assertions are the same. No range waits for an ignored node as a witness. |
 
+## Old members' disks
+
+A recovery that may lack the latest roll now [asks for the members' disks](bugs/old-members-return.md). The model that wrote that made these changes, and nobody has checked them.
+
+| test | what changed | as strict? |
+|---|---|---|
+| `labtest.RunNaming`, `check`, the simulator's operator, and tests that gave their own flags | They name the members in `--disk-lost`. Simulated storms and some scenes still bring those back on old disks, which is harsher than the promise. | Yes. |
+| `TestOldDiskFromJustAfterARecover` | The two lost members are emptied. The old disk in question is the third's. | Yes, for that disk. |
+| Torture's fault `recover` | It empties the members that it had to give up. | **It checks less** without storage nodes, as CI runs it. A run with three nodes passed once alone. Five at once on four cores of a saturated machine made no payments even before the fault, so it was not added to CI. |
+
 ## Changes that shortened CI
 
 [These](ci-in-twelve-minutes.md) changed how tests are built and started. No test was deleted or renamed. The model that made them wrote the last column.
