@@ -69,6 +69,7 @@ type vectors struct {
 	Lingering     frameVector       `json:"lingering_answer"`
 	ExporterLabel string            `json:"exporter_label"`
 	Sealed        []sealedVector    `json:"sealed_datagrams"`
+	Ticket        ticketVector      `json:"ticket"`
 	Recipient     recipientVector   `json:"recipient"`
 	Tag           tagVector         `json:"tag"`
 	Proofs        []proofVector     `json:"proofs"`
@@ -204,6 +205,7 @@ func TestThePublishedVectorsAreWhatTheCodeProduces(t *testing.T) {
 		Lingering:     lingeringVector(),
 		ExporterLabel: keyLabel,
 		Sealed:        sealedVectors(t),
+		Ticket:        ticketExample(t),
 		Recipient:     recipientExample(t),
 		Tag:           tagExample(t),
 		Proofs:        proofVectors(t),

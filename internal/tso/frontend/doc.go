@@ -27,8 +27,8 @@
 //
 // # The path of a request
 //
-//  1. A caller opens a session over TCP (session.go), and then sends its batches as datagrams.
-//     Package fastlane has the wire format.
+//  1. A caller opens a session with a ticket (tickets.go) or over TCP (session.go), and then sends
+//     its batches as datagrams. Package fastlane has the wire format.
 //  2. One of a few event loops reads them (loop.go). Each loop has its own thread, sockets and
 //     queue. Package udp has the system calls. Requests that come over TCP, from stock PD clients
 //     or from this process reach a loop through its inbox (inbox.go).

@@ -27,6 +27,7 @@ type ticketRig struct {
 	socket    *net.UDPConn
 	packet    fastlane.Packet
 	serial    uint64
+	lastNonce fastlane.Nonce
 }
 
 // newTicketRig listens on one address, and is called at 127.0.0.2 if that is a wildcard.
@@ -84,7 +85,12 @@ func (r *ticketRig) open() *fastlane.Session {
 	r.t.Helper()
 	opening := fastlane.NewOpening(r.ticket(), fastlane.FeatureLingering)
 	r.send(opening.Datagram())
-	s, terms, ok := opening.Finish(r.expect("after an Open", fastlane.Opened, nil))
+	opened := r.expect("after an Open", fastlane.Opened, nil)
+	if fastlane.Nonce(opened.Body) == r.lastNonce {
+		r.t.Fatal("the frontend has drawn no nonce")
+	}
+	r.lastNonce = fastlane.Nonce(opened.Body)
+	s, terms, ok := opening.Finish(opened)
 	if !ok || terms.Cluster != 1 || terms.Revocations != r.fe.tickets.revocations.Load() {
 		r.t.Fatalf("opened with %+v, %v", terms, ok)
 	}
@@ -338,6 +344,7 @@ func TestMutantsOfTheFrontendsTicketsAreCaught(t *testing.T) {
 			"a further page"},
 		{"TestATicketsSessionCounts", dir + "report.go", " || !s.isLive()", "",
 			"before its address is proved"},
+		{"TestNoticesReach", desk, " Nonce: fastlane.NewNonce(),", "", "drawn no nonce"},
 		{"TestGoneAnswers", desk, "!isRequest ||", "(!isRequest && false) ||", "datagram 1"},
 		{"TestGoneAnswers", desk, "f.Session&fastlane.TicketSessionBit == 0", "false",
 			"datagram 2"},
