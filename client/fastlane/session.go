@@ -50,6 +50,9 @@ type Session struct {
 	WantsCheckIns bool
 	// WantsLingering tells a frontend that the caller's batches can linger.
 	WantsLingering bool
+	// OnlyCalls tells a frontend that a gateway has this session beside one that a ticket has
+	// opened. It says so with FeatureTickets in its Hello.
+	OnlyCalls bool
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
@@ -99,6 +102,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 		s.maxFrame = headerSize + MaxCheckIn
 	}
 	s.WantsLingering = Features(hello.Serial)&FeatureLingering != 0
+	s.OnlyCalls = Features(hello.Serial)&FeatureTickets != 0
 	if s.WantsCalls {
 		s.maxFrame = headerSize + MaxCall
 	}

@@ -92,3 +92,15 @@ func BenchmarkTakingASelfReport(b *testing.B) {
 		fleet.take(s, now, report)
 	}
 }
+
+func TestAConnectionForCallsCountsAsNoGateway(t *testing.T) {
+	all := new(sessions)
+	forCalls := &session{Session: &fastlane.Session{OnlyCalls: true}}
+	all.add(forCalls)
+	all.add(&session{Session: new(fastlane.Session)})
+	during := all.gateways.Load()
+	all.remove(forCalls)
+	if during != 1 || all.gateways.Load() != 1 {
+		t.Errorf("one gateway counts as %d, and then as %d", during, all.gateways.Load())
+	}
+}

@@ -12,8 +12,8 @@ import (
 // table, its top bit is fastlane.TicketSessionBit or 0, and the rest is random.
 type sessions struct {
 	slots [maxSessions]atomic.Pointer[session]
-	// count leaves out the sessions that have not proved their address. gateways is those of
-	// callers other than frontends, and ticketed those without a connection.
+	// count leaves out the sessions that have not proved their address. gateways has one for
+	// each caller other than a frontend, and ticketed is those without a connection.
 	count, gateways, ticketed atomic.Int64
 	// reach is the number of slots that have ever been used.
 	reach atomic.Int64
@@ -57,7 +57,7 @@ func (t *sessions) add(s *session) (hasRoom bool) {
 	return t.place(0, func(id uint64) *session {
 		s.ID = id
 		t.count.Add(1)
-		if s.frontend == "" {
+		if s.frontend == "" && !s.OnlyCalls {
 			t.gateways.Add(1)
 		}
 		return s
@@ -67,7 +67,7 @@ func (t *sessions) add(s *session) (hasRoom bool) {
 func (t *sessions) remove(s *session) {
 	t.slots[s.ID%maxSessions].Store(nil)
 	t.count.Add(-1)
-	if s.frontend == "" {
+	if s.frontend == "" && !s.OnlyCalls {
 		t.gateways.Add(-1)
 	}
 }

@@ -201,7 +201,8 @@ func TestEachRuleOfTheOpeningIsMissedWhenRemoved(t *testing.T) {
 	const opening = "client/fastlane/opening.go"
 	for name, m := range map[string]struct{ file, old, new, says string }{
 		"the gateway's nonce": {
-			opening, "nonce: NewNonce()}", "nonce: Nonce(ticket.Secret[:])}", "a gateway has a key"},
+			opening, "nonce: NewNonce()}", "nonce: Nonce(ticket.Secret[:])}",
+			"a gateway has a key"},
 		"the frontend's nonce": {
 			opening, "gateways[:], frontends[:])", "gateways[:])", "a frontend has a key"},
 		"one session for an opening": {opening, "o.isDone = true", "", "a gateway has a key"},
