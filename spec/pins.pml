@@ -20,11 +20,12 @@
 /* The oracle and the log, with the range map. */
 byte oracle = 1;
 bit isLogged, isSecondTerm;
+byte loggedLimit;
 byte epoch;
 bit namesThief = true, namesHolder = true;
 
 /* The leader's table. A time of 0 is none. Numbers of all terms differ, as fences see to. */
-byte now, lastNumber, number, ends, closedUntil, recalledUntil, departedUntil;
+byte now, lastNumber, number, ends, closedUntil, recalledUntil, departedUntil, limit;
 
 /* The holder, and its one call. Its replica is at heldEpoch. */
 mtype = { IDLE, GRANTED, CONFIRMED, BEGUN, STAMPED, AGREED };
@@ -81,14 +82,24 @@ active proctype world() {
 		WHEN(ends < now) number = 0; ends = 0 END
 	}
 	:: d_step { HAS_WAITED && recalledUntil < now -> recalledUntil = 0 }
-	:: d_step { closedUntil + number + recalledUntil + departedUntil == 0 -> isLogged = false }
+	:: d_step {
+		closedUntil + number + recalledUntil + departedUntil + limit == 0 ->
+		isLogged = false; loggedLimit = 0
+	}
+	/* The first leader may log a limit at any time, and either may lift it. */
+	:: d_step {
+		!isSecondTerm && isLogged && limit == 0 ->
+		noteTime(); limit = now + LEASE; loggedLimit = limit
+	}
+	:: d_step { limit = 0 }
 	:: d_step {
 		!isSecondTerm ->
 		isSecondTerm = true;
 		now = 0; number = 0; ends = 0; recalledUntil = 0; departedUntil = 0;
 #ifndef NO_INHERITANCE
-		closedUntil = (isLogged -> UNKNOWN : 0);
+		closedUntil = (isLogged -> (loggedLimit != 0 -> loggedLimit : UNKNOWN) : 0);
 #endif
+		limit = loggedLimit;
 		WHEN(call == GRANTED) call = IDLE END
 	}
 
@@ -121,6 +132,12 @@ active proctype world() {
 		noteTime();
 		WHEN(number == 0) recall() END;
 		ends = now + LEASE;
+#ifndef NO_LIMIT
+		WHEN(limit != 0 && limit < ends) ends = limit END;
+#endif
+#ifndef NO_LOGGED_LIFT
+		loggedLimit = limit;
+#endif
 		call = GRANTED; callNumber = number; callEnds = ends;
 		callPins = namesHolder && epoch == route;
 #ifndef NO_UNPINNING

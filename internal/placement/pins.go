@@ -4,6 +4,7 @@ package placement
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"time"
@@ -18,8 +19,10 @@ import (
 )
 
 const (
-	// pinsKey is in the log while any lease may be running.
-	pinsKey = recordPrefix + "pins"
+	// pinsKey is in the log while any lease may be running. Its value is true, or the leases'
+	// limit. A leader below limitLevel would leave a limit in the log, and not keep to it.
+	pinsKey    = recordPrefix + "pins"
+	limitLevel = 3
 	// pinsInterval is how often the leases are compared with the oracle's time.
 	pinsInterval = 250 * time.Millisecond
 )
@@ -27,14 +30,28 @@ const (
 // pinsRecord keeps pinsKey in step with the table of leases.
 type pinsRecord struct {
 	// mu is held while the record changes or a lease is renewed. It is taken before the map lock.
-	mu       sync.Mutex
-	isLogged bool
+	mu sync.Mutex
+	// logged is the record's value, or nil if there is none.
+	logged any
+}
+
+// pinsValue is what the log must say of a table.
+func pinsValue(table *pins.Table) any {
+	switch {
+	case table.IsIdle():
+		return nil
+	case table.Limit() != 0:
+		return table.Limit()
+	}
+	return true
 }
 
 func (l *Leader) loadPins(records map[string][]byte) {
 	if records[pinsKey] != nil {
-		l.pinsRecord.isLogged = true
-		l.corroboration.pins.Inherit()
+		var limit int64
+		_ = json.Unmarshal(records[pinsKey], &limit) // Any other value sets no limit.
+		l.corroboration.pins.Inherit(limit)
+		l.pinsRecord.logged = pinsValue(&l.corroboration.pins)
 	}
 }
 
@@ -94,21 +111,26 @@ func (l *Leader) checkMayPin(ctx context.Context, id rangemap.NodeID) (err error
 	return err
 }
 
+// withPinsLogged returns once the log describes the table as use has left it.
 func (l *Leader) withPinsLogged(use func(*rangemap.Map)) error {
 	l.pinsRecord.mu.Lock()
 	defer l.pinsRecord.mu.Unlock()
-	if !l.pinsRecord.isLogged {
-		if err := l.commit(map[string]any{pinsKey: true}); err != nil {
+	var value any
+	l.ranges.besideLookups(func(m *rangemap.Map) {
+		use(m)
+		value = pinsValue(&l.corroboration.pins)
+	})
+	if value != l.pinsRecord.logged {
+		if err := l.commit(map[string]any{pinsKey: value}); err != nil {
 			return err
 		}
-		l.pinsRecord.isLogged = true
+		l.pinsRecord.logged = value
 	}
-	l.ranges.besideLookups(use)
 	return nil
 }
 
 func (l *Leader) pinsLoop() {
-	for machine.Sleep(l.ctx, pinsInterval) {
+	for ok := true; ok; ok = machine.Sleep(l.ctx, pinsInterval) {
 		l.expirePins()
 	}
 }
@@ -122,17 +144,15 @@ func (l *Leader) expirePins() {
 	if err != nil {
 		return
 	}
-	l.pinsRecord.mu.Lock()
-	defer l.pinsRecord.mu.Unlock()
-	var isIdle bool
-	l.ranges.besideLookups(func(*rangemap.Map) {
-		l.corroboration.pins.Advance(now.Millis())
-		isIdle = l.corroboration.pins.IsIdle()
+	mayLimit := l.member.FormatLevel() >= limitLevel
+	// This fails only if the term is over.
+	_ = l.withPinsLogged(func(*rangemap.Map) {
+		co := &l.corroboration
+		co.pins.Advance(now.Millis())
+		if mayLimit && len(co.claims.byNumber) > 0 {
+			co.pins.SetLimit()
+		}
 	})
-	if isIdle {
-		l.pinsRecord.isLogged = false
-		_ = l.commit(map[string]any{pinsKey: nil}) // It fails only if the term is over.
-	}
 }
 
 // pinsAdmit is asked about a route that would otherwise give way to a claim.

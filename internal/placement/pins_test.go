@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/pins"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -90,27 +92,83 @@ func TestPinsOutlastALeaderAndAPurge(t *testing.T) {
 		return
 	}
 	for name, forget := range map[string]func(*fleet){
-		"a new term": func(f *fleet) {
-			old := f.leader
-			f.members[0].lead()
-			for f.leader == old {
-				f.leader = f.members[0].leader()
-			}
-		},
-		"a purge": func(f *fleet) { labtest.Must(f.t, f.leader.Purge(f.ctx, nil, nil)) },
+		"a new term": (*fleet).beginTerm,
+		"a purge":    func(f *fleet) { labtest.Must(f.t, f.leader.Purge(f.ctx, nil, nil)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, granted := newPinnedFleet(t)
 			forget(f)
-			for id := range f.sessions {
-				f.sessions[id] = f.leader.OpenSession(f.joiner(id, true).Caller)
-			}
-			f.answers(2, protocol.Holds)
+			f.reconnect()
 			moved := f.report(report(200, "g", "p", 3, 2), 1, 2, 4)
 			f.holdsBack(moved)
 			f.setOracle(granted.EndsMillis + 1)
 			f.takes(moved)
 		})
+	}
+}
+
+func (f *fleet) beginTerm() {
+	old := f.leader
+	f.members[0].lead()
+	for f.leader == old {
+		f.leader = f.members[0].leader()
+	}
+}
+
+func (f *fleet) reconnect() {
+	for id := range f.sessions {
+		f.sessions[id] = f.leader.OpenSession(f.joiner(id, true).Caller)
+	}
+	f.answers(2, protocol.Holds)
+}
+
+// splitAmidFailovers begins a term every 400 ms, in which node 3 renews its lease. It returns
+// whether a split got in within 5 s, and fails if a lease was running then.
+func splitAmidFailovers(f *fleet, granted pdext.Pins) bool {
+	const termMillis = 400
+	began := granted.EndsMillis - pins.LeaseMillis
+	for now := began; now < began+5000; now += termMillis {
+		f.setOracle(now)
+		f.beginTerm()
+		f.reconnect()
+		if renewed := f.pin(1); renewed.IsPinned[0] {
+			granted = renewed
+		}
+		if limit, err := strconv.ParseInt(string(f.Record("placement/pins")), 10, 64); err == nil {
+			want(f.t, "a lease ends beyond the limit", granted.EndsMillis > limit, false)
+		}
+		split := f.report(report(200, "g", "k", 4, 1))
+		f.clock.sleep(termMillis * time.Millisecond)
+		if f.has(split) {
+			want(f.t, "a pin outlasts its route", granted.EndsMillis >= now, false)
+			return true
+		}
+	}
+	return false
+}
+
+func TestASplitGetsInAlthoughEveryTermIsShorterThanALease(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	want(t, "the split has a route", splitAmidFailovers(newPinnedFleet(t)), true)
+}
+
+func TestALimitOnLeasesLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for level, isLimited := range map[int64]bool{2: false, 3: true} {
+		f, granted := newPinnedFleet(t)
+		f.unfinalized.Store(true)
+		f.raisedTo.Store(level)
+		f.beginTerm()
+		f.reconnect()
+		f.holdsBack(f.report(report(200, "g", "k", 4, 1)))
+		want(t, "the log has a limit", string(f.Record("placement/pins")) != "true", isLimited)
+		f.setOracle(granted.EndsMillis + 1)
+		want(t, "the lease's end", f.pin(1).EndsMillis, granted.EndsMillis+1+pins.LeaseMillis)
+		want(t, "the log after the limit", string(f.Record("placement/pins")), "true")
 	}
 }
 
@@ -143,7 +201,16 @@ func TestEachRuleOfPinsIsMissedWhenRemoved(t *testing.T) {
 		"no departures": {"TestAHolderCannot", "got in", table,
 			"earlier.from != c.From.Epoch", "false"},
 		"no inheritance": {"TestPinsOutlast", "got in", wiring,
-			"l.corroboration.pins.Inherit()", ""},
+			"l.corroboration.pins.Inherit(limit)", ""},
+		"no limit": {"TestASplitGetsIn", "has a route: got false", wiring,
+			"co.pins.SetLimit()", ""},
+		"leases pass the limit": {"TestASplitGetsIn", "beyond the limit", table,
+			"cmp.Or(t.limit, unknown))", "unknown)"},
+		"a lifted limit stays logged": {"TestALimitOnLeases", "after the limit", wiring,
+			"value != l.pinsRecord.logged", "value != l.pinsRecord.logged && (value != true || " +
+				"l.pinsRecord.logged == nil)"},
+		"a limit at level 2": {"TestALimitOnLeases", "has a limit", wiring,
+			"limitLevel = 3", "limitLevel = 2"},
 		"gaps are filled": {"TestPinsOutlast", "got in", "placement/corroborate.go",
 			"co.pins.IsClosed()", "false"},
 	} {

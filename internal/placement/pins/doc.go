@@ -22,7 +22,9 @@
 // instead.
 //
 // The log says whether any lease may be running. If so, a new leader accepts no such change, and no
-// route for keys that have none, until the length of a lease has passed.
+// route for keys that have none, until the length of a lease has passed. If every term were shorter
+// than that, no such change would ever get in. So a leader at which changes wait logs a limit, and
+// grants no lease that ends after it. Its successors wait only until then, and keep to it too.
 //
 // # Why the rule is safe
 //

@@ -1,6 +1,7 @@
 package pins
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -31,6 +32,8 @@ type Table struct {
 	leases     map[rangemap.NodeID]Lease
 	// closedUntil is 0, or the end of some pins of which the table has no record.
 	closedUntil int64
+	// limit is 0, or a time after which no lease of any term ends. It is lifted after liftsAt.
+	limit, liftsAt int64
 	// recalled has the routes that get no more pins, each with the end of its last.
 	recalled map[version]int64
 	// departed has the routes that a holder has left, each with the end of that holder's pins.
@@ -49,8 +52,27 @@ type departure struct {
 
 const unknown = math.MaxInt64
 
-// Inherit says that an earlier term's leases may be running. It must precede any other call.
-func (t *Table) Inherit() { t.closedUntil = unknown }
+// Inherit says that an earlier term's leases may be running, and takes the Limit that the log has.
+// It must precede any other call.
+func (t *Table) Inherit(limit int64) {
+	t.closedUntil = cmp.Or(limit, unknown)
+	t.limit = limit
+	// The changes that have waited must get in before new leases close the next term again.
+	t.liftsAt = limit + LeaseMillis
+}
+
+// Limit returns 0, or a time after which no lease ends. The log must not go on naming one that has
+// been lifted, once a lease is given to its holder.
+func (t *Table) Limit() int64 { return t.limit }
+
+// SetLimit is for when changes wait because the table is closed. It must follow an Advance. If this
+// term lasts until the table opens, the limit is lifted before any renewal has fallen short.
+func (t *Table) SetLimit() {
+	if t.IsClosed() && t.limit == 0 {
+		t.limit = t.now + LeaseMillis + LeaseMillis/2
+		t.liftsAt = t.closedUntil
+	}
+}
 
 // Advance takes the time of a timestamp that was asked for in this term.
 func (t *Table) Advance(now int64) {
@@ -72,11 +94,14 @@ func (t *Table) noteTime(now int64) {
 	if t.closedUntil == unknown {
 		t.closedUntil = now + LeaseMillis
 	}
+	if t.liftsAt < t.now {
+		t.limit = 0
+	}
 }
 
 // IsIdle says that no lease of any term is running, and that the passing of time changes nothing.
 func (t *Table) IsIdle() bool {
-	return !t.IsClosed() && len(t.leases)+len(t.recalled)+len(t.departed) == 0
+	return !t.IsClosed() && t.limit == 0 && len(t.leases)+len(t.recalled)+len(t.departed) == 0
 }
 
 // IsClosed says that keys which have no route may be pinned, and so must not be given one.
@@ -94,8 +119,11 @@ func (t *Table) Renew(node rangemap.NodeID, now int64) Lease {
 	if !isRunning {
 		lease.Number = t.nextNumber()
 	}
-	lease.EndsMillis = t.now + LeaseMillis
+	lease.EndsMillis = min(t.now+LeaseMillis, cmp.Or(t.limit, unknown))
 	t.leases[node] = lease
+	if lease.EndsMillis < t.now {
+		delete(t.leases, node) // The limit has passed, so this lease must hold no change up.
+	}
 	return lease
 }
 
