@@ -330,7 +330,7 @@ func (m *member) Group() routesyncer.Group {
 	return routesyncer.Group{ClusterID: clusterID, Self: m.addr, Votes: votes}
 }
 
-func (m *member) HandOverTo(_ context.Context, addr string) error {
+func (m *member) HandOverTo(_ context.Context, addr, _ string) error {
 	if m.failsOneHandover.Swap(false) {
 		return errors.New("the successor did not take over in time")
 	}

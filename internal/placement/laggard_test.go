@@ -69,6 +69,44 @@ func TestRoutesGoOnWhenTheLeaderDiesJustAfterAFollowersLinkHealed(t *testing.T) 
 	failOverBeside(g)
 }
 
+func TestALeaderThatItsFollowersCannotPullFromHandsOver(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	a.deafen()
+	time.Sleep(10 * time.Second)
+	want(t, "the leader while no answer waits", g.LeaderAddr(), a.addr)
+
+	// Now no member can pull from another, so a second handover would not help.
+	g.members[1].deafen()
+	g.members[2].deafen()
+	a.send(report(200, "g", "k", 4, 1))
+	time.Sleep(100 * time.Millisecond)
+	a.lookUp("h")
+	time.Sleep(1500 * time.Millisecond)
+	want(t, "the term once an answer has waited", g.current.number, 2)
+	g.current.lookUp("h")
+	time.Sleep(10 * time.Second)
+	want(t, "the term while no member can be called", g.current.number, 2)
+}
+
+func TestMutantsOfTheHandoverForRoutesAreCaught(t *testing.T) {
+	for _, m := range []mutant.Mutant{
+		{Old: "s.majority(true, mayPull)", New: "mayPull != nil", Says: "an answer has waited"},
+		{Old: "if !isLate ||", New: "if (!isLate && false) ||", Says: "while no answer waits"},
+		{Old: "!s.majority(true, hasPulled)", New: "hasPulled == nil", Says: "can be called"},
+	} {
+		t.Run(m.Says, func(t *testing.T) {
+			t.Parallel()
+			m.File = "internal/placement/routesyncer/warmup.go"
+			m.CaughtBy(t, "./internal/placement", "TestALeaderThatItsFollowers")
+		})
+	}
+}
+
 func TestMutantsOfTheWaitForLaggardsAreCaught(t *testing.T) {
 	const dir = "internal/placement/routesyncer/"
 	for name, m := range map[string]mutant.Mutant{

@@ -37,7 +37,7 @@ type Member interface {
 	Term() Term
 	AwaitTerm(context.Context) (Term, error)
 	// HandOverTo gives leadership to the member at an address.
-	HandOverTo(ctx context.Context, addr string) error
+	HandOverTo(ctx context.Context, addr, why string) error
 }
 
 // Term is one term in which this member leads. Its methods are those of member.Term.
@@ -70,10 +70,10 @@ func (m running) Group() routesyncer.Group {
 	return group
 }
 
-func (m running) HandOverTo(ctx context.Context, addr string) error {
+func (m running) HandOverTo(ctx context.Context, addr, why string) error {
 	for _, each := range m.Status().Members {
 		if each.Addr == addr {
-			return m.HandOverBecause(ctx, each.Name, "the leader still lacked many routes")
+			return m.HandOverBecause(ctx, each.Name, why)
 		}
 	}
 	return ErrNotFound

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 )
 
 // This file has what a new leader does so that it can answer and plan within milliseconds, without
@@ -79,25 +80,35 @@ func (s *Session) TakesUnchecked() bool {
 	return false
 }
 
-// handOverIfCold gives leadership to a member that has the routes, if this one would need seconds
-// to get them. A handover delays timestamps by only a few milliseconds. One that fails delays them
-// for longer, so the pause between attempts doubles.
-func (l *Leader) handOverIfCold() {
+// handOverForRoutes gives leadership away while another member could give out routes that this one
+// cannot. A handover delays timestamps by only a few milliseconds. One that fails delays them for
+// longer, so the pause between attempts doubles.
+func handOverForRoutes(ctx context.Context, self Member, routes *routesyncer.Term) {
 	const lookEvery = 250 * time.Millisecond
 	afterFailure := lookEvery
-	for l.routes.IsCold() {
+	wasUnreached := false
+	for attempts := 0; ctx.Err() == nil; {
+		var addr, why string
+		switch unreached := routes.Unreached(); {
+		case routes.IsCold():
+			addr, why = routes.BetterLeader(ctx), "the leader still lacked many routes"
+		case len(unreached) > 0 && wasUnreached:
+			addr, why = unreached[attempts%len(unreached)], "no follower got the leader's routes"
+		default:
+			// One look proves nothing, since this process may just have been paused.
+			wasUnreached = len(unreached) > 0
+		}
 		pause := lookEvery
-		if addr := l.routes.BetterLeader(l.ctx); addr != "" {
-			slog.Info("handing over, as this member has yet to load its routes", "to", addr)
-			if err := l.member.HandOverTo(l.ctx, addr); err != nil && l.ctx.Err() == nil {
+		if addr != "" {
+			slog.Info("handing over, so that routes go on", "to", addr, "why", why)
+			if err := self.HandOverTo(ctx, addr, why); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot hand over yet, so routes wait", "error", err)
 			}
+			attempts++
 			pause = afterFailure
 			afterFailure *= 2
 		}
-		if !machine.Sleep(l.ctx, pause) {
-			return
-		}
+		machine.Sleep(ctx, pause)
 	}
 }
 

@@ -473,6 +473,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-relay-keeps-lookups](slow-relay-keeps-lookups.md): in a large fleet, lookups stayed with a slow relay for good.
 - [wiped-follower-stops-routes](wiped-follower-stops-routes.md): no routes for 36 s, if the leader died just after a follower's disk was replaced.
 - [split-unrouted-amid-failovers](split-unrouted-amid-failovers.md): beside a dead node, a split had no route for as long as leadership kept moving.
+- [routes-wait-behind-blocked-tcp](routes-wait-behind-blocked-tcp.md): with the leader's TCP blocked, changed routes waited for 6 to 8 s.
 - [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
 - [spaced-addresses-are-dead-seeds](spaced-addresses-are-dead-seeds.md): the client accepted "a, b, c", and could reach only a.
 

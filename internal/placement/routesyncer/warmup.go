@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/machine"
@@ -92,6 +94,29 @@ func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
 	if !ready {
 		http.Error(w, "this member is no better placed", http.StatusServiceUnavailable)
 	}
+}
+
+// Unreached returns the other voters if answers wait for a watermark because most members have
+// ceased to pull from this leader, as when its TCP is blocked while Raft's datagrams pass. A leader
+// from which they never pulled in this term returns none, so that the lead does not go round and
+// round if no member can be called.
+func (t *Term) Unreached() (voters []string) {
+	s := t.syncer
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasPulled := func(p *peer) bool { return !p.pulledAt.IsZero() }
+	// Over a slow link, a follower asks again at the latest when its pull has timed out.
+	mayPull := func(p *peer) bool { return time.Since(p.pulledAt) < pullTimeout+maxPollWait }
+	isLate := !t.proposedAt.IsZero() && time.Since(t.proposedAt) > maxPollWait
+	if !isLate || !s.majority(true, hasPulled) || s.majority(true, mayPull) {
+		return nil
+	}
+	for _, addr := range slices.Sorted(maps.Keys(s.peers)) {
+		if s.group.Votes[addr] && !s.peers[addr].warming {
+			voters = append(voters, addr)
+		}
+	}
+	return voters
 }
 
 // IsCold says that this leader lacks routes which another member may have.
