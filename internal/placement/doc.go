@@ -50,6 +50,6 @@
 //
 // There are two main locks, taken in this order. Leader.recordsMu allows one change of the log's
 // records at a time, and is held while that change is committed. The map lock guards the range map,
-// the planner and most of the Leader. Every lookup needs it, so it is never held while waiting for
-// anything.
+// the planner and most of the Leader. Every report needs it, so it is never held while waiting for
+// anything. Routes are given out without it, by a routeReader (routes.go and lockedmap.go).
 package placement

@@ -24,8 +24,11 @@ var errNotUpToDate = errors.New("this leader may lack routes that an earlier one
 
 // press makes the editions of the route feed in one term.
 type press struct {
-	leader *Leader
-	pager  *routepager.Pager
+	*routeReader
+	member    Member
+	clusterID uint64
+	now       func() time.Duration
+	pager     *routepager.Pager
 }
 
 // NewPress is for feedserver.Config.Lead.
@@ -34,23 +37,23 @@ func (s *Service) NewPress(ctx context.Context, from *routefeed.Table) (feedserv
 	if err != nil {
 		return nil, err
 	}
-	return &press{l, routepager.New(routefeed.NewDraft(from), routepager.Usual)}, nil
+	pager := routepager.New(routefeed.NewDraft(from), routepager.Usual)
+	return &press{l.routeReader, l.member, l.clusterID, l.now, pager}, nil
 }
 
 // Next takes the steps that package routefeed lists. Its safety rests on their order.
 func (p *press) Next(
 	ctx context.Context, pace func(time.Duration),
 ) (e routefeed.Edition, err error) {
-	l := p.leader
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(l.ctx, func() { cancel(ErrNotLeader) })()
-	e.Head.Cluster = l.clusterID
-	e.Head.Date, err = l.member.Timestamp(ctx)
+	defer context.AfterFunc(p.ctx, func() { cancel(ErrNotLeader) })()
+	e.Head.Cluster = p.clusterID
+	e.Head.Date, err = p.member.Timestamp(ctx)
 	if err != nil {
 		return e, err
 	}
-	if !l.routes.UpToDate() {
+	if !p.routes.UpToDate() {
 		return e, errNotUpToDate
 	}
 	e.Table, err = p.cut(ctx, pace)
@@ -58,7 +61,7 @@ func (p *press) Next(
 		return e, err
 	}
 	e.Head.Contents = e.Table.Contents()
-	return e, l.awaitMayGiveOut(ctx, p.pager.Newest())
+	return e, p.awaitMayGiveOut(ctx, p.pager.Newest())
 }
 
 func (p *press) cut(ctx context.Context, pace func(time.Duration)) (*routefeed.Table, error) {
@@ -66,10 +69,10 @@ func (p *press) cut(ctx context.Context, pace func(time.Duration)) (*routefeed.T
 	var err error
 	var worked time.Duration
 	for p.pager.Begin(); table == nil && err == nil; {
-		p.leader.ranges.besideLookups(func(m *rangemap.Map) {
-			began := p.leader.now()
+		p.ranges.readChanges(func(m *rangemap.Map) {
+			began := p.now()
 			table, err = p.pager.Step(m)
-			worked += p.leader.now() - began
+			worked += p.now() - began
 		})
 		if worked >= pressSlice {
 			pace(worked)

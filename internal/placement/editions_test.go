@@ -68,8 +68,8 @@ func TestAnEditionHasNoRouteThatMayHaveGoneBack(t *testing.T) {
 func TestMutantsOfTheEditionsAreCaught(t *testing.T) {
 	for _, m := range []struct{ old, new, says string }{
 		{"p.pager.Newest()", "0", "that only the leader has"},
-		{"!l.routes.UpToDate()", "false", "a stale edition"},
-		{"l.awaitMayGiveOut(", "l.routes.AwaitAllowed(", "a deposed leader's edition"},
+		{"!p.routes.UpToDate()", "false", "a stale edition"},
+		{"p.awaitMayGiveOut(", "p.routes.AwaitAllowed(", "a deposed leader's edition"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			edit := mutant.Edit{File: "internal/placement/editions.go", Old: m.old, New: m.new}

@@ -12,31 +12,33 @@ import (
 // process, so a follower that becomes the leader already has the routes.
 //
 // "The map lock" in this package's comments is this lock. It also guards the state that must change
-// in step with the map: the planner, the leader's table of nodes and its pending claims, and route
-// sync's record of how new the map is.
+// in step with the map: the planner, and the leader's table of nodes and its pending claims.
 //
-// Lookups do not take it. They take routesMu for reading, which only a holder of the map lock takes
-// for writing. So they run side by side, never queue with heartbeats and reports, and do not wait
-// at all for the planner or the dashboard, whose holds are the long ones.
+// Nothing on the way of a route to a client takes it, so no route waits for the planner or the
+// dashboard, whose holds are the long ones. Route sync and the feed's editions read the map under
+// syncMu. Lookups read it side by side, under routesMu. Whoever changes a route holds all three
+// locks, and takes them in this order.
 type lockedMap struct {
 	mu       sync.Mutex
+	syncMu   sync.Mutex
 	routesMu sync.RWMutex
 	ranges   *rangemap.Map
-	// onRouteChange is called, with mu held, after a call of with has changed any route.
+	// onRouteChange is called, with all locks held, after a call of with has changed any route.
 	onRouteChange func()
 }
 
 // newSyncedMap returns an empty range map, and the syncer that replicates its routes to the other
-// members and to a file in dir. The syncer borrows the map and the lock.
+// members and to a file in dir. The syncer borrows the map and the locks.
 func newSyncedMap(m Member, dialer port.Dialer, dir string) (*lockedMap, *routesyncer.Syncer) {
 	locked := &lockedMap{ranges: rangemap.New()}
-	syncer := routesyncer.New(locked.ranges, &locked.mu, dialer, dir, m.Group)
-	syncer.ExcludeLookupsWith(&locked.routesMu)
+	syncer := routesyncer.New(locked.ranges, &locked.syncMu, dialer, dir, m.Group)
+	syncer.ExcludeReadersWith(&locked.mu, &locked.routesMu)
 	locked.onRouteChange = syncer.RoutesChanged
 	return locked, syncer
 }
 
-// besideLookups is with for a use that changes nothing which readRoutes may read.
+// besideLookups is with for a use that changes nothing which readRoutes or readChanges may
+// read.
 func (m *lockedMap) besideLookups(use func(*rangemap.Map)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -51,11 +53,20 @@ func (m *lockedMap) readRoutes(read func(*rangemap.Map)) {
 	read(m.ranges)
 }
 
+// readChanges is readRoutes for a reader that also uses AppendRoutes, or the nodes' records.
+func (m *lockedMap) readChanges(read func(*rangemap.Map)) {
+	m.syncMu.Lock()
+	defer m.syncMu.Unlock()
+	read(m.ranges)
+}
+
 // with calls use with the map locked. Route lookups and reports wait meanwhile, so use must not
 // block, and must return within a few milliseconds.
 func (m *lockedMap) with(use func(*rangemap.Map)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.syncMu.Lock()
+	defer m.syncMu.Unlock()
 	m.routesMu.Lock()
 	defer m.routesMu.Unlock()
 	before := m.ranges.Stamp()

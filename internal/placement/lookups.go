@@ -122,28 +122,28 @@ func (s *Service) serveLookups(ctx context.Context) {
 }
 
 // draftAnswers appends the answers of a batch to a buffer, and returns that.
-func (l *Leader) draftAnswers(batch []draft, buffer []byte) ([]byte, error) {
-	upToDate, err := l.routes.Open(l.ctx)
+func (rr *routeReader) draftAnswers(batch []draft, buffer []byte) ([]byte, error) {
+	upToDate, err := rr.routes.Open(rr.ctx)
 	if err != nil {
 		return buffer, err
 	}
-	l.ranges.readRoutes(func(m *rangemap.Map) {
+	rr.ranges.readRoutes(func(m *rangemap.Map) {
 		for i := range batch {
-			buffer = batch[i].fill(l, m, upToDate, buffer)
+			buffer = batch[i].fill(rr, m, upToDate, buffer)
 		}
 	})
 	return buffer, nil
 }
 
-// fill follows the rules of Leader.Route.
-func (d *draft) fill(l *Leader, m *rangemap.Map, upToDate bool, buffer []byte) []byte {
+// fill follows the rules of routeReader.Route.
+func (d *draft) fill(rr *routeReader, m *rangemap.Map, upToDate bool, buffer []byte) []byte {
 	start := len(buffer)
 	buffer = fastlane.BeginLookupAnswer(buffer, fastlane.LookupAnswered)
 	for key := range fastlane.Keys(d.Keys()) {
 		r, isKnown := m.At(key)
 		if !isKnown || (!upToDate && !r.Fresh) {
 			if isKnown {
-				l.want(r.ID)
+				rr.want(r.ID)
 			}
 			buffer = append(buffer, fastlane.NoRoute)
 			continue
@@ -173,29 +173,29 @@ func appendRoute(b []byte, m *rangemap.Map, r *rangemap.Range) []byte {
 
 // giveAnswers sets aside the drafts with a route that has only just changed. They must wait for a
 // write to the log, and the others should not.
-func (l *Leader) giveAnswers(batch []draft) {
+func (rr *routeReader) giveAnswers(batch []draft) {
 	var late []draft
 	prompt := slices.DeleteFunc(batch, func(d draft) bool {
-		mustWait := !l.routes.IsKnownAllowed(d.newest)
+		mustWait := !rr.routes.IsKnownAllowed(d.newest)
 		if mustWait {
 			late = append(late, draft{d.Lookup, slices.Clone(d.answer), d.newest})
 		}
 		return mustWait
 	})
 	if len(late) > 0 {
-		go l.giveWhenAllowed(late)
+		go rr.giveWhenAllowed(late)
 	}
 	if len(prompt) > 0 {
-		l.giveWhenAllowed(prompt)
+		rr.giveWhenAllowed(prompt)
 	}
 }
 
-func (l *Leader) giveWhenAllowed(batch []draft) {
+func (rr *routeReader) giveWhenAllowed(batch []draft) {
 	var newest rangemap.Stamp
 	for _, d := range batch {
 		newest = max(newest, d.newest)
 	}
-	if l.awaitMayGiveOut(l.ctx, newest) != nil || l.confirmGeneration(l.ctx) != nil {
+	if rr.awaitMayGiveOut(rr.ctx, newest) != nil || rr.quorum.confirmGeneration(rr.ctx) != nil {
 		declineLookups(batch)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/routefeed"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
@@ -125,6 +126,43 @@ func TestLookupsDoNotWaitForTheDashboard(t *testing.T) {
 	labtest.Must(t, a.leader().Inspect(a.ctx, look))
 }
 
+// A route that has just changed needs a watermark, and the feed an edition.
+func TestNewRoutesAndEditionsDoNotWaitForTheDashboard(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newGroup(t).members[0]
+	a.tell(three()...)
+	_, err := a.send(report(200, "g", "k", 4, 1), report(400, "g", "p", 2, 1)).Recv()
+	labtest.Must(t, err)
+	look := func(*rangemap.Map, *planner.Planner, time.Duration) error {
+		done := make(chan error, 1)
+		go func() {
+			<-a.lookUp("h")
+			press, err := a.service.NewPress(a.ctx, new(routefeed.Table))
+			if err == nil {
+				_, err = press.Next(a.ctx, func(time.Duration) {})
+			}
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Minute):
+			return errors.New("a new route waits for the map lock")
+		}
+	}
+	labtest.Must(t, a.leader().Inspect(a.ctx, look))
+}
+
+func TestAnEditionUnderTheMapLockIsCaught(t *testing.T) {
+	mutant.Mutant{
+		File: "internal/placement/editions.go",
+		Old:  "p.ranges.readChanges", New: "p.ranges.(*lockedMap).besideLookups",
+		Says: "waits for the map lock",
+	}.CaughtBy(t, "./internal/placement", "TestNewRoutesAndEditions")
+}
+
 func TestMutantsOfTheTicksAreCaught(t *testing.T) {
 	const queue = "internal/placement/lookups.go"
 	const rule = "internal/workgate/tick.go"
@@ -144,7 +182,7 @@ func TestMutantsOfTheFramesLookupsAreCaught(t *testing.T) {
 	for _, m := range []struct{ old, new, says string }{
 		{"max(d.newest, r.Stamp)", "0", "that only the leader has"},
 		{"(!upToDate && !r.Fresh)", "false", "a stale route"},
-		{"l.awaitMayGiveOut(", "l.routes.AwaitAllowed(", "a deposed leader's routes"},
+		{"rr.awaitMayGiveOut(", "rr.routes.AwaitAllowed(", "a deposed leader's routes"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			edit := mutant.Edit{File: "internal/placement/lookups.go", Old: m.old, New: m.new}

@@ -91,9 +91,11 @@ func handOverForRoutes(ctx context.Context, self Member, routes *routesyncer.Ter
 		var addr, why string
 		switch unreached := routes.Unreached(); {
 		case routes.IsCold():
-			addr, why = routes.BetterLeader(ctx), "the leader still lacked many routes"
+			addr = routes.BetterLeader(ctx)
+			why = "the leader still lacked many routes"
 		case len(unreached) > 0 && wasUnreached:
-			addr, why = unreached[attempts%len(unreached)], "no follower got the leader's routes"
+			addr = unreached[attempts%len(unreached)]
+			why = "no follower got the leader's routes"
 		default:
 			// One look proves nothing, since this process may just have been paused.
 			wasUnreached = len(unreached) > 0

@@ -21,9 +21,9 @@ const (
 )
 
 // want has a range asked to report. It does not block, and needs no lock.
-func (l *Leader) want(id rangemap.RangeID) {
+func (rr *routeReader) want(id rangemap.RangeID) {
 	select {
-	case l.wanted <- id:
+	case rr.wanted <- id:
 	default: // See maxWanted.
 	}
 }

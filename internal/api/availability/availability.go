@@ -162,7 +162,7 @@ func NodesOf(
 	racks := map[string]int{}
 	machines := map[string]int{"": 0}
 	zones := zoneNumbers{}
-	lacksRoutes := !leader.HasLatestRoutesLocked()
+	lacksRoutes := !leader.HasLatestRoutes()
 	for _, n := range v.Nodes() {
 		rack := RackOf(n.Labels)
 		if racks[rack] == 0 {

@@ -6,7 +6,7 @@
 // [Term] commits the watermarks that let routes be given out (term.go). warmup.go keeps a member
 // that is still loading its routes from holding the others up.
 //
-// The range map and its lock belong to package placement, which lends both to the Syncer.
+// The range map and its locks belong to package placement, which lends them to the Syncer.
 package routesyncer
 
 import (
@@ -50,9 +50,10 @@ type Syncer struct {
 	dir          string
 	currentGroup func() Group
 
-	// lookups is held as well as mu while routes change. See ExcludeLookupsWith.
-	lookups sync.Locker
-	// mu is the range map's lock, which package placement owns. It guards every field below.
+	// outer and inner are held as well as mu while routes change. See ExcludeReadersWith.
+	outer, inner sync.Locker
+	// mu is held by whoever changes the range map, and belongs to package placement. It guards
+	// every field below.
 	mu   sync.Locker
 	copy *routesync.Copy
 	// group and peers are empty until the routes have been loaded from the file.
@@ -88,16 +89,20 @@ func New(
 		dir:          dir,
 		currentGroup: currentGroup,
 		mu:           mu,
-		lookups:      new(sync.Mutex),
+		outer:        new(sync.Mutex),
+		inner:        new(sync.Mutex),
 		copy:         routesync.NewCopy(ranges, rand.Uint64()),
 		peers:        map[string]*peer{},
 		groupChanged: make(chan struct{}),
 	}
 }
 
-// ExcludeLookupsWith names a second lock, for a map that is also read without the first. It is
-// taken after that one, and only to change routes. Call this before Run.
-func (s *Syncer) ExcludeLookupsWith(lock sync.Locker) { s.lookups = lock }
+// ExcludeReadersWith names two more locks, under each of which others read the map. They are taken
+// before and after the syncer's own, and only to change routes. Call this before Run.
+func (s *Syncer) ExcludeReadersWith(outer, inner sync.Locker) {
+	s.outer = outer
+	s.inner = inner
+}
 
 // Run loads the routes from disk, and then saves them and follows the other members until ctx ends.
 func (s *Syncer) Run(ctx context.Context) {
@@ -163,12 +168,14 @@ func (s *Syncer) followGroup(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 }
 
-// withMap calls use with both locks held, and wakes the waiters if there is more to export.
+// withMap calls use with all locks held, and wakes the waiters if there is more to export.
 func (s *Syncer) withMap(use func(*rangemap.Map)) {
+	s.outer.Lock()
+	defer s.outer.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lookups.Lock()
-	defer s.lookups.Unlock()
+	s.inner.Lock()
+	defer s.inner.Unlock()
 	before := s.copy.End()
 	use(s.copy.Map)
 	if s.copy.End() != before {

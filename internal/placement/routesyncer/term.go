@@ -184,11 +184,6 @@ func (t *Term) UpToDate() bool {
 	}
 	t.syncer.mu.Lock()
 	defer t.syncer.mu.Unlock()
-	return t.UpToDateLocked()
-}
-
-// UpToDateLocked is UpToDate for a caller that holds the lock which the syncer has borrowed.
-func (t *Term) UpToDateLocked() bool {
 	if !t.isUpToDate.Load() {
 		t.isUpToDate.Store(t.core.UpToDate())
 	}

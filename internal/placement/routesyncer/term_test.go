@@ -15,11 +15,12 @@ import (
 // leadBehind returns the term of a leader that lacks routes, and one of its two peers.
 func leadBehind() (*Term, *peer) {
 	s := &Syncer{
-		mu:      new(sync.Mutex),
-		lookups: new(sync.Mutex),
-		copy:    routesync.NewCopy(rangemap.New(), 1),
-		group:   Group{Self: "a", Votes: map[string]bool{"a": true, "b": true, "c": true}},
-		peers:   map[string]*peer{"b": {}, "c": {}},
+		mu:    new(sync.Mutex),
+		outer: new(sync.Mutex),
+		inner: new(sync.Mutex),
+		copy:  routesync.NewCopy(rangemap.New(), 1),
+		group: Group{Self: "a", Votes: map[string]bool{"a": true, "b": true, "c": true}},
+		peers: map[string]*peer{"b": {}, "c": {}},
 	}
 	earlier := routesync.Position{Fence: leadership.Fence{Generation: 1, Term: 1}, Stamp: 1}
 	logged := routesync.Watermark{Positions: []routesync.Position{earlier}}
