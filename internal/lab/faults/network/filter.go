@@ -22,6 +22,19 @@ const (
 	ipHeaderBytes        = 20
 )
 
+// These are instructions of classic BPF, and places from which it can load.
+const (
+	loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
+	loadWord = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+	loadSize = unix.BPF_LD | unix.BPF_W | unix.BPF_LEN
+	ifEqual  = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
+	ifAbove  = unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K
+	verdict  = unix.BPF_RET | unix.BPF_K
+
+	ethernetBytes = 14
+	randomWordAt  = 1<<32 - 0x1000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
+)
+
 // setFilter runs on the host, and drops on arrival what the rules say is lost. Packets that came
 // through a forwarder arrive on another device, and the forwarder has dropped its share of them.
 func (h *Host) setFilter(receiving *ruleTable) error {
@@ -55,17 +68,6 @@ func (h *Host) setFilter(receiving *ruleTable) error {
 // dropProgram compiles the rules into a classic BPF program, which finds the packet's sender and
 // applies that sender's rules. It returns nil if nothing is to be dropped.
 func dropProgram(receiving *ruleTable) (program []unix.SockFilter) {
-	const (
-		loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
-		loadWord = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
-		loadSize = unix.BPF_LD | unix.BPF_W | unix.BPF_LEN
-		ifEqual  = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-		ifAbove  = unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K
-		verdict  = unix.BPF_RET | unix.BPF_K
-
-		ethernetBytes = 14
-		randomWordAt  = 1<<32 - 0x1000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
-	)
 	pass := unix.SockFilter{Code: verdict, K: uint32(netlink.TC_ACT_OK)}
 	drop := unix.SockFilter{Code: verdict, K: uint32(netlink.TC_ACT_SHOT)}
 	for sender, rules := range receiving {
@@ -77,6 +79,7 @@ func dropProgram(receiving *ruleTable) (program []unix.SockFilter) {
 					unix.SockFilter{Code: ifEqual, K: unix.IPPROTO_UDP, Jf: 1},
 					drop)
 			}
+			checks = append(checks, r.Drops.dropChecks(drop)...)
 			if r.MaxPacketBytes > 0 {
 				maxFrameBytes := uint32(ethernetBytes + r.MaxPacketBytes)
 				checks = append(checks,

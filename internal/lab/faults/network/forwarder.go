@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -158,8 +159,12 @@ func (f *forwarder) admit(bytes []byte, rules []*rule, due time.Time) {
 	r := rules[0]
 	blocked := r.BlockUDP && bytes[protocolOffset] == unix.IPPROTO_UDP
 	tooLarge := r.MaxPacketBytes > 0 && len(bytes) > r.MaxPacketBytes
-	if blocked || tooLarge || rand.Float64() < r.Loss {
+	if blocked || tooLarge || r.Drops.has(bytes) || rand.Float64() < r.Loss {
 		return
+	}
+	if r.Rebinds {
+		bytes = slices.Clone(bytes) // An earlier rule may send the same bytes again.
+		rebind(bytes)
 	}
 	if r.BitsPerSecond > 0 {
 		var fits bool

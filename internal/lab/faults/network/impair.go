@@ -15,6 +15,11 @@ type Impairment struct {
 	Loss float64
 	// BlockUDP drops every datagram, and lets TCP pass.
 	BlockUDP bool
+	// Drops loses every packet of those flows.
+	Drops Flows
+	// Rebinds gives every flow of datagrams another port, as a NAT does that has lost its table. Use
+	// it in both directions.
+	Rebinds bool
 	// MaxPacketBytes, if it is not zero, drops every larger IP packet without telling the sender,
 	// as a link with a wrong MTU does.
 	MaxPacketBytes int
@@ -36,7 +41,9 @@ const reorderDelay = 10 * time.Millisecond
 
 // needsQueue says whether the impairment does more than drop packets.
 func (i Impairment) needsQueue() bool {
-	return i != Impairment{Loss: i.Loss, BlockUDP: i.BlockUDP, MaxPacketBytes: i.MaxPacketBytes}
+	return i != Impairment{
+		Loss: i.Loss, BlockUDP: i.BlockUDP, Drops: i.Drops, MaxPacketBytes: i.MaxPacketBytes,
+	}
 }
 
 // Links are the links from each of some hosts to each of some others, in that direction alone.

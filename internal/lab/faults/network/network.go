@@ -50,6 +50,9 @@ type Network struct {
 	mu    sync.Mutex
 	hosts []*Host // All but the Observer.
 	rules []*rule
+	// forgetting counts the calls of Forget that are in force, and forgotten the times that it has
+	// risen from zero.
+	forgetting, forgotten int
 }
 
 // Host is one machine on a Network.

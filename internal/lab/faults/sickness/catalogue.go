@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
 )
@@ -27,6 +29,7 @@ var All = slices.Concat(
 	linkFaults("relay-gateways", Scene.relay,
 		func(s Scene) []*network.Host { return s.Gateways }, true),
 	networkWideFaults,
+	flowFaults,
 )
 
 type (
@@ -161,6 +164,23 @@ var networkWideFaults = []Fault{
 			func(s Scene) []*network.Host { return s.assignZones(zones - 1)[leadersZone] },
 			everyone)),
 	},
+}
+
+// flowFaults break some flows between machines that can still open others.
+var flowFaults = []Fault{
+	{Name: "gateway-connections-forgotten", Begin: forget(unix.IPPROTO_TCP, atGateways)},
+	{Name: "gateway-flows-forgotten", Begin: forget(0, atGateways)},
+	{Name: "gateway-ports-rebound", Begin: impair(network.Impairment{Rebinds: true}, atGateways)},
+	{Name: "datagram-flows-forgotten", Begin: forget(unix.IPPROTO_UDP, everywhere)},
+	{Name: "flows-forgotten", Begin: forget(0, everywhere)},
+	{Name: "one-bad-path", Begin: impair(
+		network.Impairment{Drops: network.OnePathInFour}, everywhere)},
+}
+
+var atGateways = bothWays(func(s Scene) []*network.Host { return s.Gateways }, everyone)
+
+func forget(protocol uint8, links pickLinks) func(Scene) (Mend, error) {
+	return func(s Scene) (Mend, error) { return s.Network.Forget(protocol, links(s)...) }
 }
 
 // scrambleElections duplicates half of all packets, and delays each by a random time of up to
