@@ -65,7 +65,7 @@ func (c *Client) seekKeyFor(
 	}
 	go func() {
 		if !c.watcher.NeedsTunnels() {
-			sleep(c.life, directKeyWait+2*dialGap(c.fleet()))
+			sleep(c.life, directKeyWait+2*c.fleet().ConnectSpread())
 		}
 		c.searchThrough(from.Addr, isFound)
 		c.mu.Lock()

@@ -21,18 +21,20 @@ import (
 // and not by IP addresses.
 var hostname, _ = os.Hostname()
 
+// doubtingRetry is the first that casts doubt on a connection. An election draws the earlier ones.
+const doubtingRetry = 3
+
 // links implements gateway.Network with real connections. It makes no decisions: package gateway
 // says which frontends to connect to, and what to send to each. The Client's lock guards it.
 type links struct {
 	life   context.Context
 	caller *fastlane.Caller
-	socket *socket
 
 	// frontends are those that package gateway wants a session with. The Session field of each
 	// holds its *fastlane.Link.
 	frontends []*gateway.Frontend
-	// conns has the latest TLS connection to each of them, by its address.
-	conns map[string]watchedConn
+	// admitted has the sessions under TLS that are believed, until they have ended.
+	admitted []admittedSession
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
 	// turnedAway is the latest reason that a frontend has given for refusing a session.
@@ -69,7 +71,6 @@ func (l *links) Connect(f *gateway.Frontend) {
 func (l *links) Disconnect(f *gateway.Frontend) {
 	linkOf(f).Close()
 	f.Session = nil
-	l.unwatch(f.Addr)
 	i := slices.Index(l.frontends, f)
 	l.frontends = slices.Delete(l.frontends, i, i+1)
 	l.announceChange()
@@ -98,7 +99,11 @@ func (l *links) Ask(to *gateway.Frontend, b batch.Batch) {
 		session.Send(f) // This comes first, because Seal encrypts the body in place.
 	}
 	if datagram {
-		l.socket.send(session.Seal(&l.packet, f), session.To)
+		session.SendDatagram(session.Seal(&l.packet, f))
+	}
+	// A session without a connection can make no copy, and is doubted instead.
+	if connection && (!session.HasConnection() || b.Retries >= doubtingRetry) {
+		session.Doubt()
 	}
 }
 
@@ -112,32 +117,44 @@ func (l *links) frontendOf(link *fastlane.Link) *gateway.Frontend {
 	return nil
 }
 
-// open decrypts a datagram in place, and returns the frontend whose session it belongs to, or nil.
-// The likely sender, if there is one, is tried first.
-func (l *links) open(
+// take gives a datagram to its link. If that leaves an Answer or a Roster in frame, it returns the
+// sender and its session. The likely sender, if there is one, is tried first.
+func (l *links) take(
 	likely *gateway.Frontend, p *fastlane.Packet, frame *fastlane.Frame,
-) *gateway.Frontend {
-	opens := func(f *gateway.Frontend) bool {
-		session := sessionOf(f)
-		return session != nil && session.Open(p, frame)
-	}
-	if likely != nil && opens(likely) {
-		return likely
-	}
-	for _, f := range l.frontends {
-		if f != likely && opens(f) {
-			return f
+) (*gateway.Frontend, *fastlane.CallerSession) {
+	if likely != nil && likely.Session != nil {
+		if session, isOurs := linkOf(likely).Take(p, frame); isOurs {
+			return likely, session
 		}
 	}
-	return nil
+	for _, f := range l.frontends {
+		if session, isOurs := linkOf(f).Take(p, frame); isOurs {
+			return f, session
+		}
+	}
+	return nil, nil
+}
+
+// takeRoster takes a Roster of the session that serves. The lock must be held.
+func (c *Client) takeRoster(from *gateway.Frontend, s *fastlane.CallerSession, f fastlane.Frame) {
+	c.gateway.TakeRoster(c.now(), c.links.parseRoster(s.LocalHost, f.Body))
+	s.RosterAt = time.Now()
+	if !s.MustProve && !s.IsRevoked {
+		c.gateway.TakeFleetSize(c.now(), from, f.Serial)
+		s.SpaceCopies(c.copyGapFor(from))
+	}
+	c.watchListedMembers()
+	c.noteMembersRoster(from.Addr, s)
+	for _, other := range c.links.frontends {
+		// Without a connection, nothing else would tell that an idle standby has died.
+		if s := sessionOf(other); s != nil && !s.HasConnection() && other.IsListedDown() {
+			s.Doubt()
+		}
+	}
 }
 
 // parseRoster decodes a frontend's list of all frontends. The result is valid until the next call.
-func (l *links) parseRoster(from *fastlane.Link, body []byte) []gateway.Listing {
-	localHost := hostname
-	if session := from.Session(); session != nil {
-		localHost = session.LocalHost
-	}
+func (l *links) parseRoster(localHost string, body []byte) []gateway.Listing {
 	l.parsed, _ = fastlane.ParseFrontends(l.parsed, body)
 	l.listings = l.listings[:0]
 	for _, frontend := range l.parsed {
@@ -163,9 +180,8 @@ func (l *links) parseRoster(from *fastlane.Link, body []byte) []gateway.Listing 
 func (c *Client) start(ownZone zone.Name) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.links = links{life: c.life, caller: &c.caller, socket: c.socket, keys: &c.keys}
+	c.links = links{life: c.life, caller: &c.caller, keys: &c.keys}
 	c.links.verifier = newVerifier()
-	c.links.conns = map[string]watchedConn{}
 	if c.tls != nil {
 		c.watchRevocations()
 	}
@@ -183,8 +199,19 @@ func (c *Client) start(ownZone zone.Name) {
 	go c.review()
 }
 
-// linkChanged is called with a nil error when a session opens, and otherwise with the reason why
-// one has ended or could not be opened.
+// spreadFor is the time over which the fleet's gateways spread their connections to a frontend.
+func (c *Client) spreadFor(link *fastlane.Link) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.links.frontendOf(link)
+	if f == nil {
+		return 0
+	}
+	return c.gateway.ConnectSpread(f, link.IsInTrouble())
+}
+
+// linkChanged is called with a nil error when a session opens or replaces another, and otherwise
+// with the reason why one has ended or could not be opened.
 func (c *Client) linkChanged(link *fastlane.Link, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,6 +232,10 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		if link.Session().MustProve {
 			c.gatherKeys(link.Addr)
 		}
+		if !link.Session().HasConnection() {
+			link.Check(nil) // This brings the first roster, which a connection gets unasked.
+		}
+		c.gateway.Replaced(f)
 		c.gateway.Up(f)
 		c.markConnected()
 	}
@@ -257,6 +288,10 @@ func (c *Client) review() {
 			c.readWaiting() // Nobody polls an idle client for the answers to its pings.
 		}
 		c.mu.Lock()
+		for _, f := range c.links.frontends {
+			linkOf(f).Review()
+		}
+		c.links.reviewAdmitted(c.now())
 		c.gateway.Review(c.now())
 		if c.gateway.IsStalled() {
 			c.sharing.inTouchAt = c.now()

@@ -32,14 +32,12 @@ func (c *Client) takeDatagram(packet *fastlane.Packet, n int) (more bool) {
 		return true
 	}
 	c.mu.Lock()
-	from := c.links.open(c.gateway.Current(), packet, &f)
-	if from != nil && f.Kind == fastlane.Routes {
-		if session := sessionOf(from); session != nil && session.Calls != nil {
-			session.Calls.TakeRoutes(f)
-		}
+	from, session := c.links.take(c.gateway.Current(), packet, &f)
+	if session != nil && f.Kind == fastlane.Roster {
+		c.takeRoster(from, session, f)
 	}
 	// The reader is woken once for all that has arrived, and Routes may lie behind an Answer.
-	return c.answerAndUnlock(from, f) || c.openLookups.Load() > 0
+	return c.answerAndUnlock(from, session, f) || c.openLookups.Load() > 0
 }
 
 // readOne takes a datagram from a socket, and reports whether there was one.

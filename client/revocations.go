@@ -12,9 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/revoked"
 )
 
@@ -31,7 +33,7 @@ func (c *Client) watchRevocations() {
 		Tunnel:    tunnelForList(c.tls),
 		Line:      c.lineTo,
 		Relays:    c.relaysInUse,
-		DialGap:   func() time.Duration { return dialGap(c.fleet()) },
+		DialGap:   func() time.Duration { return c.fleet().ConnectSpread() },
 	}
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
@@ -92,9 +94,9 @@ func enterTunnel(ctx context.Context, relay net.Conn, config *tls.Config) (*tls.
 func (c *Client) relaysInUse() (addrs []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for addr, conn := range c.links.conns {
-		if state := conn.ConnectionState(); fastlane.MustProve(&state) {
-			addrs = append(addrs, addr)
+	for _, s := range c.links.admitted {
+		if s.MustProve && c.links.linkTo(s.addr) != nil && !slices.Contains(addrs, s.addr) {
+			addrs = append(addrs, s.addr)
 		}
 	}
 	for _, r := range c.sharing.routers {
@@ -116,36 +118,25 @@ func (c *Client) watchListedMembers() {
 	}
 }
 
-// checkRevocation judges the other end of a connection that has finished its handshake.
-func (c *Client) checkRevocation(conn *tls.Conn) error {
-	certs := conn.ConnectionState().PeerCertificates
-	if len(certs) > 0 && c.revoked.Refuses(certs[0]) {
-		return errRevoked(certs[0])
-	}
-	return nil
-}
-
 // accusedPause is how often a session with an accused member looks whether that has been cleared.
 const accusedPause = 50 * time.Millisecond
 
-// admit decides whether a session may serve, and if so keeps watch over its connection. The session
+// admit decides whether a session may serve, and if so keeps watch over it. A connection
 // carries the watcher's polls meanwhile. That goes for an accused member's too, whose own list may
 // be what shows that its accuser is a thief.
-func (c *Client) admit(ctx context.Context, link *fastlane.Link, secured net.Conn) error {
-	conn := secured.(*tls.Conn)
-	state := conn.ConnectionState()
+func (c *Client) admit(ctx context.Context, link *fastlane.Link, s *fastlane.CallerSession) error {
 	c.mu.Lock()
 	c.links.announceChange()
 	if err := c.watcher.CheckSecond(); errors.Is(err, revoked.ErrNoSecond) {
 		c.noteFailure(link.Addr, err) // Dial may give up before this call does.
 	}
 	c.mu.Unlock()
-	if err := c.awaitList(ctx, link.Addr, fastlane.MustProve(&state)); err != nil {
+	if err := c.awaitList(ctx, link.Addr, s.MustProve); err != nil {
 		return err
 	}
-	cert := state.PeerCertificates[0]
+	cert := s.Certificate()
 	for c.revoked.Refuses(cert) {
-		isHopeless := c.revoked.HasConfirmed(cert) || fastlane.MustProve(&state)
+		isHopeless := c.revoked.HasConfirmed(cert) || s.MustProve
 		if isHopeless || !sleep(ctx, accusedPause) {
 			return errRevoked(cert)
 		}
@@ -155,11 +146,12 @@ func (c *Client) admit(ctx context.Context, link *fastlane.Link, secured net.Con
 	if errors.Is(c.links.lastFailure, revoked.ErrNoSecond) {
 		c.links.lastFailure = nil
 	}
-	if err := ctx.Err(); err != nil {
-		return err // The link may have been closed, and another may have its address by now.
+	if c.revoked.Refuses(cert) {
+		return errRevoked(cert)
 	}
-	c.links.watch(link.Addr, conn)
-	return c.checkRevocation(conn)
+	endsAt := c.now() + revoked.ConnLifetime(cert) - gateway.ReviewEvery
+	c.links.admitted = append(c.links.admitted, admittedSession{s, link.Addr, endsAt})
+	return nil
 }
 
 // awaitList waits until the list of revocations rests on more than one member's word. A relay waits
@@ -176,30 +168,23 @@ func (c *Client) awaitList(ctx context.Context, addr string, isRelay bool) error
 	return c.watcher.AwaitSecond(ctx)
 }
 
-// watchedConn is a session's connection, which ends if the frontend's certificate is revoked or
-// expires.
-type watchedConn struct {
-	*tls.Conn
-	stopExpiry context.CancelFunc
+// admittedSession ends if the frontend's certificate is revoked, or is about to expire.
+type admittedSession struct {
+	*fastlane.CallerSession
+	addr   string
+	endsAt time.Duration
 }
 
-func (l *links) watch(addr string, conn *tls.Conn) {
-	l.unwatch(addr)
-	lifetime := revoked.ConnLifetime(conn.ConnectionState().PeerCertificates[0])
-	valid, cancel := context.WithTimeout(l.life, lifetime)
-	context.AfterFunc(valid, func() {
-		if valid.Err() == context.DeadlineExceeded {
-			conn.NetConn().Close()
+// reviewAdmitted forgets a session only once its link has let go of it, since answers may come
+// until then.
+func (l *links) reviewAdmitted(now time.Duration) {
+	l.admitted = slices.DeleteFunc(l.admitted, func(s admittedSession) bool {
+		if now >= s.endsAt {
+			s.End()
 		}
+		link := l.linkTo(s.addr)
+		return s.HasEnded() && (link == nil || link.Session() != s.CallerSession)
 	})
-	l.conns[addr] = watchedConn{conn, cancel}
-}
-
-func (l *links) unwatch(addr string) {
-	if conn, ok := l.conns[addr]; ok {
-		conn.stopExpiry()
-		delete(l.conns, addr)
-	}
 }
 
 func (c *Client) endRevokedSessions() {
@@ -207,15 +192,10 @@ func (c *Client) endRevokedSessions() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.chooseKeys()
-	for _, f := range c.links.frontends {
-		conn, isWatched := c.links.conns[f.Addr]
-		if session := sessionOf(f); session != nil && isWatched {
-			session.IsRevoked = session.IsRevoked || c.checkRevocation(conn.Conn) != nil
-		}
-	}
-	for _, conn := range c.links.conns {
-		if c.checkRevocation(conn.Conn) != nil {
-			conn.NetConn().Close() // Closing the TLS connection could wait for the thief to read.
+	for _, s := range c.links.admitted {
+		if c.revoked.Refuses(s.Certificate()) {
+			s.IsRevoked = true
+			s.End()
 		}
 	}
 }

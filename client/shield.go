@@ -20,6 +20,21 @@ import (
 // minRelayPause follows a frame's first failure at a relay, and grows with each further one.
 const minRelayPause = 50 * time.Millisecond
 
+// fleet takes the lock.
+func (c *Client) fleet() gateway.Fleet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gateway.Fleet()
+}
+
+// untilTurn is the time to the next of the moments, a gap apart, that belong to a place.
+func untilTurn(place uint64, gap time.Duration) time.Duration {
+	if gap == 0 {
+		return 0
+	}
+	return gap - time.Duration((uint64(time.Now().UnixNano())+place/2)%uint64(gap))
+}
+
 func (c *Client) isInOutage() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -212,6 +227,6 @@ func (c *Client) barsDetours() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	fleet := c.gateway.Fleet()
-	patience := max(fleet.CheckGap(), dialGap(fleet)) + 2*gateway.ReviewEvery
+	patience := max(fleet.CheckGap(), fleet.ConnectSpread()) + 2*gateway.ReviewEvery
 	return fleet.IsLarge() && c.now()-c.sharing.inTouchAt < patience
 }

@@ -2,11 +2,16 @@ package client
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"github.com/ledgerline/meridian/client/batch"
 )
 
 // socket sends and receives datagrams with one raw system call each (sendto and recvfrom). That
@@ -17,6 +22,9 @@ type socket struct {
 	// mu keeps fd from being closed, and so from naming another file, during a system call.
 	mu sync.Mutex
 	fd uintptr
+
+	// mayHaveBounces says that a call has failed, perhaps to report an ICMP error.
+	mayHaveBounces atomic.Bool
 
 	// conn is nil in a polled socket.
 	conn *net.UDPConn
@@ -42,11 +50,14 @@ func newSocket(conn *net.UDPConn, isPolled bool) (*socket, error) {
 }
 
 // adopt also sets the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP
-// ID from a shared counter, and cores contend for that.
+// ID from a shared counter, and cores contend for that. And it asks for ICMP errors, which tell at
+// once that a frontend's process has died.
 func (s *socket) adopt(fd uintptr) {
 	s.fd = fd
 	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_MTU_DISCOVER,
 		syscall.IP_PMTUDISC_DO)
+	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_RECVERR, 1)
+	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1)
 }
 
 // send may lose the datagram, as the network may.
@@ -60,32 +71,61 @@ func (s *socket) send(datagram []byte, to netip.AddrPort) {
 	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&addr.Port))[:], to.Port())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_SENDTO, s.fd,
-		uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)), 0,
-		uintptr(unsafe.Pointer(&addr)), syscall.SizeofSockaddrInet6)
+	for range 2 { // A call that reports an earlier datagram's ICMP error sends nothing.
+		_, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, s.fd,
+			uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)), 0,
+			uintptr(unsafe.Pointer(&addr)), syscall.SizeofSockaddrInet6)
+		if errno == 0 {
+			return
+		}
+		s.mayHaveBounces.Store(true)
+	}
 }
 
 // receive reads datagrams into buffer, and calls take for each, until the socket is closed. take
 // returns whether another datagram may have arrived already. If not, receive waits for epoll.
 func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
-	_ = s.raw.Read(func(fd uintptr) (stop bool) {
+	readAll := func(fd uintptr) (stop bool) {
 		for {
-			n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd,
-				uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-			if errno != 0 || !take(int(n)) {
+			if n, ok := s.read(fd, buffer); !ok || !take(n) {
 				return false
 			}
 		}
-	})
+	}
+	// Go also fails the wait if an ICMP error arrives while the send buffer is full.
+	for !errors.Is(s.raw.Read(readAll), net.ErrClosed) {
+		time.Sleep(lookGap)
+	}
 }
 
 // tryReceive reads a datagram if one has arrived. It may be called while receive runs.
 func (s *socket) tryReceive(buffer []byte) (n int, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, s.fd,
-		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-	return int(size), errno == 0
+	return s.read(s.fd, buffer)
+}
+
+// read also returns those of our own datagrams that have bounced, as ICMP errors quote them.
+func (s *socket) read(fd uintptr, buffer []byte) (n int, ok bool) {
+	recv := func(flags uintptr) (int, syscall.Errno) {
+		size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd,
+			uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
+		return int(size), errno
+	}
+	for range batch.Window { // A flood of errors must not keep the caller here.
+		if s.mayHaveBounces.Load() && s.mayHaveBounces.Swap(false) {
+			if n, errno := recv(syscall.MSG_ERRQUEUE); errno == 0 {
+				s.mayHaveBounces.Store(true)
+				return n, true
+			}
+		}
+		n, errno := recv(0)
+		if errno == 0 || errno == syscall.EAGAIN || errno == syscall.EBADF {
+			return n, errno == 0
+		}
+		s.mayHaveBounces.Store(true)
+	}
+	return 0, false
 }
 
 func (s *socket) descriptor() int { return int(s.fd) }

@@ -1573,3 +1573,9 @@ These changes were not named above:
   The second demanded that a forgotten node be let in on its own word, which was [the bug](bugs/silent-node-moves-in.md). It now demands a refusal, and then entry once a range vouches.
 - `TestANodeOfAnEarlierMeridianClusterIsSentToRestore` has a floor, and checks after a restore too. Its nodes name their founding, so the bootstrap itself is refused, and not the next heartbeat. Its two mutants remove the new check.
 - Hand-made storage nodes in `safety`, `hostile` and `check` say that they have no timestamp, or their false reports would be refused before the guards under test.
+
+## Links without connections
+
+- `TestAFleetConnectsToAMemberAtAFixedRate` moved to package `fastlane`, and runs real links with the same limits. `TestNeitherASmallFleetNorARelayWaitsForATurn` and
+  `TestOnlyALargeFleetBacksOffForSeconds` moved to package `gateway`. The last demanded a pause that doubles to 16 s, and now demands the spread of 8 s that has replaced it.
+- The mutants "a handshake needs no turn", "a fleet does not back off" and "a session serves before it is admitted" edit the new places of those safeguards.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,6 +16,9 @@ type Dialer struct {
 	Timeout time.Duration
 	// NoKeepAlive turns TCP's keep-alives off, for a protocol that has its own.
 	NoKeepAlive bool
+	// Flows, if it is above 1, is how many connections are begun to one address, each when the one
+	// before has had its head start. TCP would keep to a flow that crosses a bad path.
+	Flows int
 }
 
 // connectFunc opens a connection to an IP address and port.
@@ -47,7 +51,36 @@ func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d.NoKeepAlive {
 		dialer.KeepAlive = -1
 	}
-	return dialer.DialContext(ctx, "tcp", addr)
+	if d.Flows <= 1 {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	// A refusal comes from the host, so no other flow would do better.
+	ctx, refuse := context.WithCancel(ctx)
+	defer refuse()
+	ip, port, _ := net.SplitHostPort(addr)
+	outcome, _ := race(ctx, slices.Repeat([]string{ip}, d.Flows), port,
+		func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dialer.DialContext(ctx, "tcp", addr)
+			if err != nil {
+				refuse()
+			}
+			return conn, err
+		})
+	return outcome.conn, outcome.err
+}
+
+// Resolve returns an address to which datagrams for HOST:PORT can be sent. A caller that gets no
+// answer counts its tries from zero, and is given the host's addresses in turn.
+func Resolve(ctx context.Context, addr string, try int) (netip.AddrPort, error) {
+	n, port := nameIn(addr)
+	if n == nil {
+		return netip.ParseAddrPort(addr)
+	}
+	ips, err := n.addresses(ctx)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.ParseAddrPort(net.JoinHostPort(ips[try%len(ips)], port))
 }
 
 // AwaitLookups waits until the hosts of addrs have been looked up, or until shortly after the first

@@ -49,6 +49,7 @@ var errCallsEnded = errors.New("the session has ended")
 // a body or headers, and is safe for concurrent use.
 type Calls struct {
 	session *Session
+	link    *Link
 	// tls is nil in plaintext.
 	tls *tls.ConnectionState
 	// turns has an element for each open call of RoundTripInTurn.
@@ -63,6 +64,8 @@ type Calls struct {
 	backlogAt time.Time
 	// errands is nil unless the frontend takes them.
 	errands *errands
+	// usedAt is when the last call began.
+	usedAt time.Time
 }
 
 type openCall struct {
@@ -114,6 +117,10 @@ func (c *Calls) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // exchange sends a Call or a Lookup, and returns its whole answer.
 func (c *Calls) exchange(ctx context.Context, kind Kind, body []byte) ([]byte, error) {
+	c, err := c.overConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
 	call, err := c.begin()
 	if err != nil {
 		return nil, err
@@ -136,9 +143,17 @@ func (c *Calls) begin() (*openCall, error) {
 		return nil, errCallsEnded
 	}
 	c.serial++
+	c.usedAt = time.Now()
 	call := &openCall{serial: c.serial, done: make(chan struct{})}
 	c.open[call.serial] = call
 	return call, nil
+}
+
+// isIdleFor says that no call is open, and that none has begun in that time.
+func (c *Calls) isIdleFor(span time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.open) == 0 && time.Since(c.usedAt) >= span
 }
 
 // abandon cancels a call, unless it has ended.

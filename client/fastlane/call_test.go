@@ -100,7 +100,7 @@ func TestASessionCarriesOnlyCallsUntilItIsAdmitted(t *testing.T) {
 			var rosters, answers atomic.Int32
 			decided := make(chan struct{})
 			caller := Caller{
-				Admit: func(context.Context, *Link, net.Conn) error {
+				Admit: func(context.Context, *Link, *CallerSession) error {
 					<-decided
 					return verdict
 				},

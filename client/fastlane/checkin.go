@@ -47,18 +47,3 @@ func (f Frame) CheckIn() (CheckInBody, bool) {
 		Report:      f.Body[checkInFixedSize:],
 	}, true
 }
-
-// checkFrame returns the frame that keeps a session alive, which is a CheckIn if the frontend takes
-// those. Its body is valid until the next call.
-func (l *Link) checkFrame(s *CallerSession, announcement []byte) Frame {
-	var hold timestamp.Timestamp
-	if l.caller.Oldest != nil {
-		hold = l.caller.Oldest(l.Addr)
-	}
-	if s.Features&FeatureCheckIns == 0 || l.caller.AppendReport == nil {
-		return Frame{Kind: Check, Serial: uint64(hold), Body: announcement}
-	}
-	s.checkIn = l.caller.AppendReport(CheckInBody{Hold: hold}.Append(s.checkIn[:0]), l)
-	s.checkIns++
-	return Frame{Kind: CheckIn, Serial: s.checkIns, Body: s.checkIn}
-}

@@ -1,15 +1,13 @@
 package fastlane
 
 // Over a connection, a Lookup costs each end several wakeups, and its segments are acknowledged. So
-// a small one travels as a datagram, which is called an errand. Whatever goes wrong with an errand
-// is put right over the connection, so errands need no fragments, acknowledgements or congestion
-// control of their own. See journal/lookups-in-ticks.md.
+// a small one travels as a datagram, which is called an errand. A lost errand is made again, and
+// what does not fit one goes over a connection, so errands need no fragments, acknowledgements or
+// congestion control of their own. See journal/lookups-in-ticks.md.
 
 import (
 	"context"
-	"net/netip"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -25,6 +23,8 @@ const (
 	// The routes of maxErrandKeys usually fit into one datagram. More keys share the cost of the
 	// connection well enough.
 	maxErrandKeys = 8
+	// A lookup of more than bulkKeys comes from a gateway that is filling its cache.
+	bulkKeys = 4 * maxErrandKeys
 	// maxErrandsSkipped bounds how many lookups keep to the connection after errands were lost.
 	maxErrandsSkipped = 1023
 	// The body of Routes begins with a wait in milliseconds, which is followed by the outcome.
@@ -78,18 +78,8 @@ func (r *RouteReader) skipRoute() {
 // keep to the connection.
 type errands struct {
 	session *CallerSession
-	write   func(datagram []byte, to netip.AddrPort)
 	// toSkip lookups keep to the connection. The next loss sets it to penalty.
 	toSkip, penalty int
-}
-
-var errandPackets = sync.Pool{New: func() any { return new(Packet) }}
-
-// send needs no lock.
-func (e *errands) send(f Frame) {
-	packet := errandPackets.Get().(*Packet)
-	defer errandPackets.Put(packet)
-	e.write(e.session.Seal(packet, f), e.session.To)
 }
 
 func (e *errands) mayCarry(keys []byte) bool {
@@ -104,6 +94,9 @@ func (e *errands) mayCarry(keys []byte) bool {
 }
 
 func (e *errands) noteLoss() {
+	if !e.session.HasConnection() {
+		return // The retry was a datagram too.
+	}
 	e.toSkip = e.penalty
 	e.penalty = min(2*e.penalty+1, maxErrandsSkipped)
 }
@@ -117,49 +110,85 @@ func countKeys(keys []byte) (count int) {
 
 // Retry says when an errand that has no answer is made again.
 type Retry struct {
-	// IsAllowed is asked each time that After has passed, until it has returned true. A backlog at
-	// the frontend makes that time longer.
+	// IsAllowed is asked each time that After has passed without a retry. A backlog at the frontend
+	// makes that time longer.
 	After     time.Duration
 	IsAllowed func() bool
 }
 
-// LookUpByErrand is LookUp, but sends a datagram where it can. The reader of the caller's socket
-// must pass Routes to TakeRoutes.
+// LookUpByErrand is LookUp, but sends datagrams where it can. The reader of the caller's socket
+// must pass Routes to Link.Take or TakeRoutes.
 func (c *Calls) LookUpByErrand(ctx context.Context, keys []byte, retry Retry) ([]byte, error) {
-	c.mu.Lock()
-	isErrand := c.errands.mayCarry(keys)
-	c.mu.Unlock()
-	if !isErrand {
-		return c.LookUp(ctx, keys)
+	var routes []byte
+	for errand := c.nextErrand(keys); len(errand) > 0; errand = c.nextErrand(keys) {
+		more, err := routesIn(c.runErrand(ctx, errand, retry))
+		if err != nil {
+			return nil, err
+		}
+		answered, size := wholeRoutes(more)
+		rest := RouteReader{Rest: keys}
+		for range answered {
+			rest.Bytes()
+		}
+		if len(rest.Rest) == 0 {
+			return slices.Concat(routes, more), nil
+		}
+		routes = append(routes, more[:size]...)
+		keys = rest.Rest
+		if answered == 0 || c.hasConnection() {
+			break
+		}
 	}
-	routes, err := routesIn(c.runErrand(ctx, keys, retry))
+	more, err := c.LookUp(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	answered, size := wholeRoutes(routes)
-	rest := RouteReader{Rest: keys}
-	for range answered {
-		rest.Bytes()
-	}
-	if len(rest.Rest) == 0 {
-		return routes, nil
-	}
-	more, err := c.LookUp(ctx, rest.Rest)
-	if err != nil {
-		return nil, err
-	}
-	return slices.Concat(routes[:size], more), nil
+	return slices.Concat(routes, more), nil
 }
 
-// runErrand is exchange for a datagram. Its one retry is a new Lookup over the connection, and the
-// first answer to either counts.
+func (c *Calls) hasConnection() bool {
+	return c.session.HasConnection() || c.link.connected.Load() != nil
+}
+
+func (c *Calls) mayCarry(keys []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.errands.mayCarry(keys)
+}
+
+// nextErrand returns the keys that should go as a datagram now, which are the first ones. Without a
+// connection, several errands in a row are quicker than a handshake, and far cheaper.
+func (c *Calls) nextErrand(keys []byte) []byte {
+	size := len(keys)
+	if !c.hasConnection() {
+		if countKeys(keys) > bulkKeys {
+			c.link.demandConnection() // More such lookups will follow.
+		}
+		size = 0
+		in := RouteReader{Rest: keys}
+		for range maxErrandKeys {
+			in.Bytes()
+			if !in.HasFailed && len(keys)-len(in.Rest) <= MaxErrand {
+				size = len(keys) - len(in.Rest)
+			}
+		}
+	}
+	if size == 0 || !c.mayCarry(keys[:size]) {
+		return nil
+	}
+	return keys[:size]
+}
+
+// runErrand is exchange for a datagram. A retry is a new Lookup, and the first answer counts. It
+// goes over the session's own connection, where one is enough. A session without one repeats the
+// datagram, with exponential backoff.
 func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte, error) {
 	errand, err := c.begin()
 	if err != nil {
 		return nil, err
 	}
 	defer c.abandon(errand)
-	c.errands.send(Frame{Kind: Lookup, Serial: errand.serial, Body: keys})
+	c.errands.session.sendSealed(Frame{Kind: Lookup, Serial: errand.serial, Body: keys})
 
 	began := time.Now()
 	late := time.NewTimer(retry.After)
@@ -183,13 +212,37 @@ func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte
 			late.Reset(retry.After)
 			continue
 		}
+		if again.done != nil {
+			c.abandon(again)
+			c.errands.session.Doubt()
+		}
 		again, err = c.begin()
 		if err != nil {
 			return nil, err
 		}
 		defer c.abandon(again)
-		c.session.Send(Frame{Kind: Lookup, Serial: again.serial, Body: keys})
+		f := Frame{Kind: Lookup, Serial: again.serial, Body: keys}
+		if c.session.HasConnection() {
+			c.session.Send(f)
+		} else {
+			c.errands.session.sendSealed(f)
+			late.Reset(time.Since(began))
+		}
 	}
+}
+
+// lookUpWhole is LookUp for an answer that is of use only as a whole. A session without a
+// connection tries an errand first, whose answer is empty if it would not fit.
+func (c *Calls) lookUpWhole(ctx context.Context, keys []byte) ([]byte, error) {
+	if c.session.HasConnection() || !c.mayCarry(keys) {
+		return c.LookUp(ctx, keys)
+	}
+	retry := Retry{After: 2 * c.errands.session.probeWait, IsAllowed: func() bool { return true }}
+	routes, err := routesIn(c.runErrand(ctx, keys, retry))
+	if err == nil && len(routes) == 0 {
+		return c.LookUp(ctx, keys)
+	}
+	return routes, err
 }
 
 // TakeRoutes takes a Routes datagram that the session has opened, and keeps none of it. A serial is

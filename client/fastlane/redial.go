@@ -26,8 +26,6 @@ type redial struct {
 	// failures counts the attempts since the last session. wasted counts those in a row that
 	// reached the frontend, and so cost it something.
 	failures, wasted int
-	// congested counts those in a row that were not refused at once, as a dead frontend's are.
-	congested int
 }
 
 // lateAfter is when the next attempt counts as failed. It doubles from 1 s to 4 s, because a caller
@@ -44,12 +42,13 @@ func (r *redial) pauseAfter(err error, hadSession bool, took time.Duration) time
 		r.failures = 0
 	}
 	r.failures++
+	if hadSession && took > r.caller.MaxBackoff {
+		r.wasted = 0
+		// A balancer may have another frontend at once. Caller.Spread holds a fleet back.
+		return rand.N(min(minProbeWait, r.caller.MaxBackoff))
+	}
 	var failure *net.OpError
 	wasUnreached := errors.As(err, &failure) && failure.Op == "dial"
-	r.congested++
-	if hadSession || (wasUnreached && !failure.Timeout()) {
-		r.congested = 0
-	}
 	if hadSession || wasUnreached || !r.caller.IsPatient {
 		r.wasted = 0
 		return rand.N(r.caller.MaxBackoff)

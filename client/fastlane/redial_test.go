@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/meridian/client/gateway"
 )
 
 const testBackoff = 500 * time.Millisecond
@@ -93,6 +95,33 @@ func TestRedialsStayPromptWhileAFrontendIsDeadOrFrozen(t *testing.T) {
 				return fail(ctx)
 			})
 			time.Sleep(5 * time.Minute)
+		})
+	}
+}
+
+func TestAFleetConnectsToAMemberAtAFixedRate(t *testing.T) {
+	const wantPerS = 1250
+	for _, size := range []int{2500, 10_000} {
+		synctest.Test(t, func(t *testing.T) {
+			var attempts atomic.Int64
+			caller := Caller{
+				IsPatient: true, MaxBackoff: testBackoff, Changed: func(*Link, error) {},
+				Spread: func(*Link) time.Duration { return gateway.Fleet(size).ConnectSpread() },
+				Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+					attempts.Add(1)
+					<-ctx.Done()
+					return nil, ctx.Err()
+				},
+			}
+			for range size {
+				caller.Link(t.Context(), "member:1")
+			}
+			for range 2 {
+				time.Sleep(time.Second)
+				if perS := attempts.Swap(0); perS < wantPerS*3/4 || perS > wantPerS*5/4 {
+					t.Errorf("%d gateways made %d attempts a second", size, perS)
+				}
+			}
 		})
 	}
 }

@@ -54,7 +54,7 @@ func (c *Calls) LookUpAtLeader(
 	var nonce [ticketNonceBytes]byte
 	rand.Read(nonce[:])
 	body := append(AppendKey(nil, append(ticket, nonce[:]...)), keys...)
-	tagged, err := c.LookUp(ctx, body)
+	tagged, err := c.lookUpWhole(ctx, body)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -40,9 +40,9 @@ type Frontend struct {
 
 	listing Listing
 	// listed says that it is in the latest roster that named a leader. listedAt is when it was last
-	// in any roster.
-	listed   bool
-	listedAt time.Duration
+	// in any roster, and listedUpAt when one that named a leader last had it as up.
+	listed               bool
+	listedAt, listedUpAt time.Duration
 	// member says that some roster has lately called it a member, last at memberAt.
 	member   bool
 	memberAt time.Duration

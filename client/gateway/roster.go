@@ -113,6 +113,9 @@ func (r *roster) merge(now time.Duration, listings []Listing) (namesLeader bool)
 			f.listed = true
 			f.listing = listing
 		}
+		if namesLeader && !listing.Down {
+			f.listedUpAt = now
+		}
 	}
 	if namesLeader {
 		r.forgetBefore(now - rememberFor)

@@ -38,6 +38,10 @@ const (
 	stalledAfter = 200 * time.Millisecond
 	minWidenGap  = time.Second
 	maxWidenGap  = 4 * time.Second
+
+	// hopeFactor is how much sooner a gateway connects where it has no other hope, and how much
+	// later where it has little.
+	hopeFactor = 8
 )
 
 // sessions decides which frontends the gateway is connected to.
@@ -150,6 +154,41 @@ func (s *sessions) connectSeedsAndMembers(now time.Duration) {
 // IsStalled says that nobody answers, so that the gateway wants every session that it can get.
 func (g *Gateway[T]) IsStalled() bool { return g.choice.sessions.stalled }
 
+// Replaced comes before Up. If a session was up already, the new one has taken its place, and what
+// was sent on the old one will not be answered.
+func (g *Gateway[T]) Replaced(f *Frontend) {
+	if isUp(f) && (f == g.choice.current || g.retries > 0) {
+		g.queue.Restart()
+	}
+}
+
+// IsListedDown says whether the latest roster that named a leader has said so.
+func (f *Frontend) IsListedDown() bool { return f.listed && f.listing.Down }
+
+// ConnectSpread is the time in which the fleet begins 1,250 TLS handshakes a second at one
+// frontend, which take two cores. It is zero unless the fleet is large.
+func (n Fleet) ConnectSpread() time.Duration { return 4 * n.TurnGap() }
+
+// ConnectSpread is the time over which gateways should spread their TCP connections to a frontend.
+// isInTrouble says that it has failed, or does not answer.
+func (g *Gateway[T]) ConnectSpread(f *Frontend, isInTrouble bool) time.Duration {
+	spread := g.Fleet().ConnectSpread()
+	current := g.choice.current
+	switch {
+	case !f.member && !isInTrouble:
+		return 0 // Only a part of the fleet uses each relay.
+	case current == nil:
+		return spread
+	case f == current && g.IsStalled():
+		// This may be the gateway's only way, as when its UDP has been blocked.
+		return spread / hopeFactor
+	case f.IsListedDown() || g.IsStalled():
+		// The frontend is probably down, and should not meet handshakes when it returns.
+		return spread * hopeFactor
+	}
+	return spread
+}
+
 // widen opens a session with one more frontend, drawn from all that the gateway has heard of.
 func (s *sessions) widen(now, stalledSince time.Duration) {
 	s.stalled = true
@@ -215,11 +254,11 @@ func (s *sessions) maintain(now time.Duration, current, proposed, overtaker *Fro
 }
 
 // closeFailed gives up on the frontends that cannot be reached, except the proposed one and the
-// members that the roster lists as up.
+// members that a roster has lately listed as up. So a member that restarts is found at once.
 func (s *sessions) closeFailed(now time.Duration, proposed *Frontend) {
 	for i := len(s.open) - 1; i >= 0; i-- {
 		f := s.open[i]
-		worthCalling := f.member && f.listed && !f.listing.Down
+		worthCalling := f.member && f.listed && (!f.listing.Down || now-f.listedUpAt < rememberFor)
 		if f.state == failed && !worthCalling && f != proposed {
 			s.abandon(now, f)
 		}

@@ -46,7 +46,7 @@ func (a *Addr) AddrPort() netip.AddrPort {
 
 // Socket is a non-blocking UDP socket that moves datagrams in bursts. It is not registered with
 // Go's network poller, which would cost a wake-up for each datagram. Only one loop may call its
-// methods, apart from SendOne and AnswerOne.
+// methods, apart from SendOne, AnswerOne and Rebind.
 type Socket struct {
 	fd      int
 	ipv6    bool
@@ -140,6 +140,14 @@ func (d *datagrams) link() {
 
 // Close releases the socket.
 func (s *Socket) Close() { _ = unix.Close(s.fd) }
+
+// Rebind gives a socket that was opened without an address another port, from its next datagram on.
+// Disconnecting does that in Linux, and keeps the descriptor. Any goroutine may call it.
+func (s *Socket) Rebind() {
+	unspecified := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	_, _, _ = unix.RawSyscall(unix.SYS_CONNECT, uintptr(s.fd),
+		uintptr(unsafe.Pointer(&unspecified)), unsafe.Sizeof(unspecified))
+}
 
 // AddrOf converts an address to the form that this socket needs.
 func (s *Socket) AddrOf(addr netip.AddrPort) (raw Addr) {

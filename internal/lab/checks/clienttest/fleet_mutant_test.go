@@ -13,14 +13,48 @@ func TestRedialsThatFeedAStormAreCaught(t *testing.T) {
 		mutant.Caught(t, clientModule+"/fastlane", run, says,
 			mutant.Edit{File: "client/fastlane/" + file, Old: old, New: edited})
 	}
-	caught("TestAGatewayKeepsItsPlace", "left the queue", "link.go",
-		"handshakeTime = patience", "handshakeTime = lateAfter")
-	caught("TestAGatewayKeepsItsPlace", "still awaited", "link.go",
-		"l.reportDown(errLate)", "_ = errLate")
+	caught("TestAGatewayKeepsItsPlace", "left the queue", "keeper.go",
+		"handshakeTime = patience", "_ = patience")
+	caught("TestAGatewayKeepsItsPlace", "still awaited", "keeper.go",
+		"l.publish(nil, errLate)", "_ = errLate")
 	caught("TestRedialsSlowDown", "attempts", "redial.go", "r.wasted++", "r.wasted = 0")
 	caught("TestRedialsStayPrompt", "a dead frontend", "redial.go",
 		`failure.Op == "dial"`, "false")
 	caught("TestRedialsStayPrompt", "a frozen frontend", "redial.go", "widened-took", "widened")
+}
+
+func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
+	for _, m := range []struct{ run, file, old, new, says string }{
+		{"TestALinkReopens", "ticketed.go", "s.replace()", "", "one that is gone"},
+		{"TestALinkReopens", "callersession.go", "s.sendSealed(Frame{Kind: Goodbye})", "",
+			"farewell"},
+		{"TestALinkLeavesADead", "ticketed.go", "!alsoAside", "true", "another port"},
+		{"TestALinkConnectsWhile", "keeper.go", "k.tries >= firstTryConnect\n\t}", "false\n\t}",
+			"a connection"},
+		{"TestALinkConnectsWhile", "check.go", "connected.End()", "", "end of the connection"},
+		{"TestALinkReplaces", "check.go", "> stuckAfter", "> time.Hour", "while datagrams pass"},
+		{"TestALinkReplaces", "keeper.go", ">= s.probeWait", ">= time.Hour", "when it is asked"},
+		{"TestALinkRepeats", "check.go", "current.check(nil)\n", "", "a roster"},
+		{"TestALinkTakesNo", "check.go", "s.checkIns-f.Serial >= uint64(s.unanswered.Load())",
+			"false", "with replays"},
+		{"TestALinkTakesNo", "ticketed.go", "f.Serial <= s.notices", "false", "with replays"},
+		{"TestALinkIsDown", "ticketed.go", "s.ID != f.Session", "false", "cannot see the session"},
+		{"TestALinkIsDown", "ticketed.go", "s.endFor(errBounced)", "", "outlived its frontend"},
+		{"TestALinkFollows", "keeper.go", "k.dropTicketed(errNoTicketLeft)", "",
+			"without a ticket"},
+		{"TestALinkServesNo", "keeper.go", "refusal != nil || !isNeeded", "!isNeeded",
+			"was refused"},
+		{"TestALinkBacksOff", "keeper.go", "now.Sub(k.tryAt) > longest", "true", "came within"},
+		{"TestAServerTakes", "check.go", "s.link.caller.Rebind()", "", "another port"},
+		{"TestAServerTakes", "check.go", "!ok || f.Kind != Pong || !s.Session.Open(packet, &f)",
+			"ok && f.Kind == Ping", "all UDP is blocked"},
+	} {
+		t.Run(m.says, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: "client/fastlane/" + m.file, Old: m.old, New: m.new}
+			mutant.Caught(t, clientModule+"/fastlane", "^"+m.run, m.says, edit)
+		})
+	}
 }
 
 func TestFaultsInTheBudgetOfHedgesAreCaught(t *testing.T) {

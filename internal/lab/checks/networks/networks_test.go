@@ -19,6 +19,10 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	if addrs := os.Getenv(gatewayVariable); addrs != "" {
+		fmt.Fprintln(os.Stderr, runGateway(addrs))
+		return
+	}
 	err := network.Isolate()
 	if errors.Is(err, network.ErrNoNamespaces) && os.Getenv("CI") != "true" {
 		fmt.Println("skipped:", err)
@@ -64,14 +68,22 @@ func (s site) mustCommit(db *txn.DB) {
 	})
 }
 
+// status returns what `meridian status` prints, or else why it has failed.
+func (s site) status() string {
+	printed, err := labtest.Run(s.t,
+		"status", "--addr", s.AddrFlag(), "--certs", s.Certs(trust.Admin))
+	if printed == "" {
+		return fmt.Sprint(err)
+	}
+	return printed
+}
+
 // awaitStatus waits until `meridian status` prints some words.
 func (s site) awaitStatus(words string) {
 	s.t.Helper()
 	labtest.Await(s.t, func() error {
-		printed, err := labtest.Run(s.t,
-			"status", "--addr", s.AddrFlag(), "--certs", s.Certs(trust.Admin))
-		if !strings.Contains(printed, words) {
-			return fmt.Errorf("status does not say %q: %s %v", words, printed, err)
+		if printed := s.status(); !strings.Contains(printed, words) {
+			return fmt.Errorf("status does not say %q: %s", words, printed)
 		}
 		return nil
 	})

@@ -59,7 +59,8 @@ func (n *Network) Forget(protocol uint8, links ...Links) (mend func() error, err
 	if err != nil {
 		return nil, err
 	}
-	remember, err := n.Impair(Impairment{Drops: Flows{protocol: protocol, spared: spared}}, links...)
+	present := Flows{protocol: protocol, spared: spared}
+	remember, err := n.Impair(Impairment{Drops: present}, links...)
 	return func() error {
 		err := remember()
 		n.mu.Lock()
@@ -112,7 +113,8 @@ func (f Flows) dropChecks(drop unix.SockFilter) []unix.SockFilter {
 	)
 	loadFrom := unix.SockFilter{Code: loadHalf, K: ethernetBytes + senderPortOffset}
 	loadTo := unix.SockFilter{Code: loadHalf, K: ethernetBytes + receiverPortOffset}
-	first, last := uint32(f.spared.first), uint32(f.spared.last)
+	first := uint32(f.spared.first)
+	last := uint32(f.spared.last)
 	byPorts := []unix.SockFilter{
 		loadFrom, {Code: ifAtLeast, K: first, Jf: 1}, {Code: ifAbove, K: last, Jf: 4},
 		loadTo, {Code: ifAtLeast, K: first, Jf: 1}, {Code: ifAbove, K: last, Jf: 1},
@@ -126,7 +128,8 @@ func (f Flows) dropChecks(drop unix.SockFilter) []unix.SockFilter {
 			drop,
 		}
 	}
-	one, other := uint32(unix.IPPROTO_TCP), uint32(unix.IPPROTO_UDP)
+	one := uint32(unix.IPPROTO_TCP)
+	other := uint32(unix.IPPROTO_UDP)
 	if f.protocol != 0 {
 		one = uint32(f.protocol)
 		other = one

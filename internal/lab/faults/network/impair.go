@@ -17,8 +17,8 @@ type Impairment struct {
 	BlockUDP bool
 	// Drops loses every packet of those flows.
 	Drops Flows
-	// Rebinds gives every flow of datagrams another port, as a NAT does that has lost its table. Use
-	// it in both directions.
+	// Rebinds gives every flow of datagrams another port, as a NAT does that has lost its table.
+	// Use it in both directions.
 	Rebinds bool
 	// MaxPacketBytes, if it is not zero, drops every larger IP packet without telling the sender,
 	// as a link with a wrong MTU does.

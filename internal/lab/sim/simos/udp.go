@@ -24,6 +24,10 @@ type udpSocket struct {
 	bufferedBytes int
 	// lastArrival is that of the datagram which was read last.
 	lastArrival instant
+	// bounces are those of its own datagrams that have found no socket, if it has asked for them
+	// with IP_RECVERR. The first call after one is due fails, which hasReported notes.
+	bounces                   []datagram
+	wantsBounces, hasReported bool
 }
 
 type datagram struct {
@@ -43,13 +47,36 @@ var udpPorts ports[*udpSocket]
 func (s *udpSocket) addr() netip.AddrPort { return s.local }
 
 func (s *udpSocket) readyAt(event int16) instant {
-	switch {
-	case event == unix.POLLOUT:
+	if event == unix.POLLOUT {
 		return 0
-	case event == unix.POLLIN && len(s.inbox) > 0:
-		return s.inbox[0].due
 	}
-	return never
+	at := never
+	if event == unix.POLLIN && len(s.inbox) > 0 {
+		at = s.inbox[0].due
+	}
+	if event == unix.POLLIN && len(s.bounces) > 0 && !s.hasReported {
+		at = min(at, s.bounces[0].due)
+	}
+	return at
+}
+
+func (s *udpSocket) hasBounce() bool { return len(s.bounces) > 0 && s.bounces[0].due <= now() }
+
+// reportsBounce says whether the present call must fail for that.
+func (s *udpSocket) reportsBounce() bool {
+	reports := s.hasBounce() && !s.hasReported
+	s.hasReported = s.hasReported || reports
+	return reports
+}
+
+func (s *udpSocket) takeBounce(into []byte) (int, unix.Errno) {
+	if !s.hasBounce() {
+		return 0, unix.EAGAIN
+	}
+	n := copy(into, s.bounces[0].data)
+	s.bounces = s.bounces[1:]
+	s.hasReported = false
+	return n, 0
 }
 
 func (s *udpSocket) read(into []byte) (int, unix.Errno) {
@@ -66,6 +93,11 @@ func (s *udpSocket) serve(c *call) (int, unix.Errno) {
 	case unix.SYS_BIND:
 		return 0, s.bind(readAddr(c.pointer(1)))
 	case unix.SYS_CONNECT:
+		if arg[unix.RawSockaddr](c, 1).Family == unix.AF_UNSPEC {
+			udpPorts.remove(s) // The next datagram draws another port.
+			s.local = netip.AddrPort{}
+			return 0, 0
+		}
 		to := readAddr(c.pointer(1))
 		if !isLocal(to) {
 			return 0, unix.ENETUNREACH
@@ -76,6 +108,9 @@ func (s *udpSocket) serve(c *call) (int, unix.Errno) {
 	case unix.SYS_SENDTO:
 		return s.send(slice[byte](c, 1), c.pointer(4))
 	case unix.SYS_RECVFROM:
+		if c.int(3)&unix.MSG_ERRQUEUE != 0 {
+			return s.takeBounce(slice[byte](c, 1))
+		}
 		d, errno := s.take()
 		writeAddr(c.pointer(4), arg[uint32](c, 5), d.from)
 		return copy(slice[byte](c, 1), d.data), errno
@@ -100,6 +135,11 @@ func (s *udpSocket) serve(c *call) (int, unix.Errno) {
 		case option{unix.SOL_SOCKET, unix.SO_REUSEPORT}:
 			s.sharesPort = true
 			return 0, 0
+		case option{unix.IPPROTO_IP, unix.IP_RECVERR}:
+			s.wantsBounces = true
+			return 0, 0
+		case option{unix.IPPROTO_IPV6, unix.IPV6_RECVERR}:
+			return 0, unix.ENOPROTOOPT
 		case option{unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF}:
 			return 0, s.steer(arg[unix.SockFprog](c, 3))
 		}
@@ -153,8 +193,16 @@ func (s *udpSocket) send(data []byte, sockaddr unsafe.Pointer) (int, unix.Errno)
 		return 0, unix.ENETUNREACH
 	}
 	s.bindUnlessBound(netip.IPv4Unspecified())
+	if s.reportsBounce() {
+		return 0, unix.ECONNREFUSED
+	}
 	sharing := udpPorts.at(concrete(to))
 	if len(sharing) == 0 {
+		if s.wantsBounces {
+			due := after(2 * linkDelay())
+			s.bounces = append(s.bounces, datagram{data: bytes.Clone(data), due: due})
+			s.wakeBy(due)
+		}
 		return len(data), 0
 	}
 	d := datagram{data: bytes.Clone(data), from: concrete(s.local), due: after(linkDelay())}
@@ -172,7 +220,10 @@ func (s *udpSocket) send(data []byte, sockaddr unsafe.Pointer) (int, unix.Errno)
 }
 
 func (s *udpSocket) take() (datagram, unix.Errno) {
-	if s.readyAt(unix.POLLIN) > now() {
+	if s.reportsBounce() {
+		return datagram{}, unix.ECONNREFUSED
+	}
+	if len(s.inbox) == 0 || s.inbox[0].due > now() {
 		return datagram{}, unix.EAGAIN
 	}
 	d := s.inbox[0]
