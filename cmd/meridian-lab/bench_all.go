@@ -29,6 +29,7 @@ const (
 	targetStores   = 500
 	targetRanges   = 4_000_000
 	targetCallers  = 2500
+	targetLight    = 100_000
 	// requestsPerLookup makes the mean gateway miss its cache of routes once a second.
 	requestsPerLookup = 200
 )
@@ -60,6 +61,7 @@ type benchAllCmd struct {
 	Stores    *int     `group:"The load" placeholder:"N" help:"Made-up storage nodes. The target is 500."`
 	Ranges    *int     `group:"The load" placeholder:"N" help:"Their ranges. The target is 4000000. With 0 there are no nodes and no routes."`
 	Callers   *int     `group:"The load" placeholder:"N" help:"The callers in a storm of lookups. The target is 2500."`
+	Light     *int     `group:"The load" placeholder:"N" help:"The gateways of light-fleet, which have sessions and little else. The target is 100000."`
 	Skew      float64  `group:"The load" default:"1" help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
 	Burst     float64  `group:"The load" default:"3" help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
 	Client    string   `group:"The load" default:"auto" enum:"auto,meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd. auto is polled from 15000 requests a second for each core, and meridian below that."`
@@ -84,7 +86,7 @@ late the generator made a request, sent it and read its answer: past a fifth of 
 
 Events: ` + strings.Join(everything.Events(1, true), ", ") + `.
 
-A surge is 1.5 times the rate, and a flood 3 times. Storms and a dead zone take a quarter of the gateways' cores. In feed-one a new gateway loads every route, and in feed-fleet all --callers do. With feed-changes or feed-dead-zone, all gateways follow the route feed for the whole run, and 200 more are watched.
+A surge is 1.5 times the rate, and a flood 3 times. Storms, light-fleet and a dead zone take a quarter of the gateways' cores. In feed-one a new gateway loads every route, and in feed-fleet all --callers do. With feed-changes or feed-dead-zone, all gateways follow the route feed for the whole run, and 200 more are watched.
 
 Examples:
   meridian-lab bench all
@@ -150,7 +152,8 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 	plan.Worker[0] = cmp.Or(c.Workers, plan.Worker[0])
 	config = everything.Config{
 		Events: c.Events, Duration: c.Duration, Hold: c.Hold, Patience: c.Patience,
-		Callers: scaled(c.Callers, targetCallers), Profiles: c.Profiles,
+		Callers: scaled(c.Callers, targetCallers), Light: scaled(c.Light, targetLight),
+		Profiles: c.Profiles,
 	}
 	flags := map[cluster.Role][]string{cluster.Member: c.ServerFlag, cluster.Relay: c.ServerFlag}
 	config.Config = rig.Config{

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // Credential is a caller, with the certificate that it has shown. A member that forwards a call
@@ -84,4 +86,9 @@ func (c Credential) isIn(list map[Revocation]bool) bool {
 	holder, _ := RevocationOfHolder(c.Caller) // Nothing revokes a caller that is no holder.
 	fromAnyIssuer, _, _ := strings.Cut(string(c.Serial), "@")
 	return list[holder] || list[c.Serial] || list[Revocation(fromAnyIssuer)]
+}
+
+// Holder is the credential as a ticket has it.
+func (c Credential) Holder() fastlane.Holder {
+	return fastlane.Holder{Role: string(c.Role), Name: c.Name, Serial: string(c.Serial)}
 }

@@ -84,15 +84,10 @@ func (t *tickets) currentIssuer() *issuer {
 	fresh := &issuer{ticketed.Issuer{Issuer: fastlane.PlainIssuer()}, secret, cluster}
 	if secret != nil {
 		fresh.Issuer.Issuer = fastlane.NewIssuer(secret.ForTickets, cluster)
-		fresh.Own = holderOf(secret.Certificate)
+		fresh.Own = trust.CredentialIn(secret.Certificate).Holder()
 	}
 	t.issuer.Store(fresh)
 	return fresh
-}
-
-func holderOf(cert *x509.Certificate) fastlane.Holder {
-	c := trust.CredentialIn(cert)
-	return fastlane.Holder{Role: string(c.Role), Name: c.Name, Serial: string(c.Serial)}
 }
 
 func callerOf(holder fastlane.Holder) trust.Caller {
@@ -107,7 +102,7 @@ func (fe *Frontend) Issue(
 	cert *x509.Certificate, notAfter time.Time,
 ) (_ fastlane.Ticket, own *x509.Certificate, _ error) {
 	issuer := fe.tickets.currentIssuer()
-	holder := holderOf(cert)
+	holder := trust.CredentialIn(cert).Holder()
 	caller := callerOf(holder)
 	var err error
 	switch {

@@ -181,7 +181,7 @@ func TestOpeningsHoldInStorms(t *testing.T) {
 			w.step(0)
 		}
 		for _, g := range w.gateways {
-			if !g.isThief && w.now-g.servedAt > 3*time.Second {
+			if g.holder.Name != "thief" && w.now-g.servedAt > 3*time.Second {
 				w.fail("%s has not been served since %v", g.holder.Name, g.servedAt)
 			}
 		}

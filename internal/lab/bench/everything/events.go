@@ -31,7 +31,10 @@ var events = []event{
 	{name: "surge", play: raiseRate(1.5)},
 	{name: "flood", play: raiseRate(3)},
 	{name: "member-restart", play: (*run).restartMember},
-	{name: "fleet-start", play: (*run).restartFleet},
+	{name: "majority-off", play: (*run).loseMajority},
+	{name: "fleet-start", play: restartFleet(false)},
+	{name: "fleet-start-failover", play: restartFleet(true)},
+	{name: "light-fleet", play: (*run).attachLight, needsCores: true},
 	{name: "all-frozen", play: (*run).freezeAll},
 	{name: "cold-routers", play: storm(dialRouter), needsRanges: true, needsCores: true},
 	{name: "grpc-callers", play: storm(dialGRPC), needsRanges: true, needsCores: true},
@@ -92,40 +95,6 @@ func raiseRate(factor float64) func(*run, context.Context, *Row) error {
 		r.Order(ctx, load.Order{Rate: factor * r.config.Load.Rate, From: row.from, Until: row.to})
 		return r.awaitCalm(ctx, row, "usual p99 after", row.to, r.isUsual)
 	}
-}
-
-// restartMember stops a follower cleanly, as an upgrade does, and starts it again.
-func (r *run) restartMember(ctx context.Context, row *Row) error {
-	leader, _, err := r.Leader(ctx, nil)
-	if err != nil {
-		return err
-	}
-	member := cluster.Except(r.Group.Members, leader)[0]
-	filesBefore := member.Usage().OpenFiles
-	if err := member.Stop(); err != nil {
-		return err
-	}
-	if err := member.Start(); err != nil {
-		return err
-	}
-	// The gateways' return is the costly part, and it shows in the member's descriptors.
-	for member.Usage().OpenFiles < min(filesBefore*9/10, r.config.Load.Gateways) {
-		if !machine.Sleep(ctx, load.MomentLength) {
-			return context.Cause(ctx)
-		}
-	}
-	row.addTimeSince("gateways back after", row.from)
-	if err := r.Group.Settle(ctx); err != nil {
-		return err
-	}
-	return r.Timeline.Await(ctx, time.Now().Add(time.Second), load.Flowing)
-}
-
-func (r *run) restartFleet(ctx context.Context, row *Row) error {
-	stopAt := time.Now().Add(notice)
-	row.from = stopAt.Add(fleetDownTime)
-	r.Order(ctx, load.Order{Restart: true, From: stopAt, Until: row.from})
-	return r.awaitCalm(ctx, row, "all served after", row.from, areAllServed)
 }
 
 func (r *run) freezeAll(ctx context.Context, row *Row) error {
@@ -237,7 +206,7 @@ func (r *run) awaitRoutesAt(ctx context.Context, at *cluster.Node, leaders map[i
 		err := cluster.AwaitPromptly(ctx, func() error {
 			leader, err := c.locate(ctx, i)
 			if err == errWrongRoute {
-				r.wrongRoutes++
+				r.wrongAnswers++
 			}
 			if err == nil && wanted != 0 && leader != wanted {
 				err = fmt.Errorf("made-up range %d is still routed to node %d", i, leader)

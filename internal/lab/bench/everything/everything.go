@@ -34,6 +34,8 @@ type Config struct {
 	Patience time.Duration
 	// Callers is the size of a storm of lookups.
 	Callers int
+	// Light is the size of a fleet of light gateways.
+	Light int
 	// Profiles, if set, is a directory for the servers' CPU profiles.
 	Profiles string
 }
@@ -59,8 +61,8 @@ func (c Config) Check() error {
 		return errors.New("--duration, --hold and --patience must each be at least 1s")
 	case c.Cluster.Members < 3:
 		return errors.New("--members must be at least 3")
-	case c.Callers < 1:
-		return errors.New("--callers must be at least 1")
+	case c.Callers < 1 || c.Light < 1:
+		return errors.New("--callers and --light must each be at least 1")
 	}
 	return c.Config.Check()
 }
@@ -72,8 +74,8 @@ type run struct {
 	// usual is the steady state, and turn counts the events so far.
 	usual load.Span
 	turn  int
-	// wrongRoutes counts those that storms were given. The load counts its own.
-	wrongRoutes int64
+	// wrongAnswers counts those that events were given. The load counts its own.
+	wrongAnswers int64
 }
 
 // Run measures the steady state and then each event. If the cluster does not recover from one, the
@@ -116,7 +118,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	if result != nil {
 		report.Counts = result.Counts
 	}
-	report.Violations += r.wrongRoutes
+	report.Violations += r.wrongAnswers
 	return report, err
 }
 

@@ -30,11 +30,12 @@ func TestTheCommandMeasuresEverythingOnARealGroup(t *testing.T) {
 func TestTheCommandPlaysEventsOnARealGroup(t *testing.T) {
 	out, err := labtest.Run(t, "bench", "all", "--gateways", "10", "--rate", "500",
 		"--route-rate", "50", "--stores", "7", "--ranges", "300", "--duration", "2s",
-		"--hold", "1s", "--patience", "2m", "--events", "fleet-start,failover,dead-zone", "--json")
+		"--hold", "1s", "--patience", "2m", "--light", "200", "--json",
+		"--events", "fleet-start,failover,dead-zone,member-restart,light-fleet")
 	labtest.Must(t, err)
 	var report Report
 	labtest.Must(t, json.Unmarshal([]byte(out), &report))
-	if len(report.Rows) != 4 || report.Answered == 0 {
+	if len(report.Rows) != 6 || report.Answered == 0 {
 		t.Fatalf("not everything was measured: %s", out)
 	}
 	var routesPerS float64

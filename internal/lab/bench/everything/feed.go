@@ -73,7 +73,7 @@ func (r *run) feedOne(ctx context.Context, row *Row) error {
 			return err
 		}
 		if !r.Nodes.IsRoute(i, route) {
-			r.wrongRoutes++
+			r.wrongAnswers++
 		}
 		i++
 	}
@@ -231,7 +231,7 @@ func (r *run) feedChanges(ctx context.Context, row *Row) error {
 			for ; seen[i] < len(confVers) && confVers[seen[i]] <= route.Epoch.ConfVer; seen[i]++ {
 				waits = append(waits, time.Since(changedAt[seen[i]]))
 				if !r.Nodes.IsRoute(0, route) {
-					r.wrongRoutes++
+					r.wrongAnswers++
 				}
 			}
 		}

@@ -229,5 +229,5 @@ func (r Report) Err() error {
 		return nil
 	}
 	return fmt.Errorf("%d answers were wrong; the first: %s",
-		r.Violations, cmp.Or(r.FirstViolation, "a route that an event looked up"))
+		r.Violations, cmp.Or(r.FirstViolation, "one that an event asked for"))
 }

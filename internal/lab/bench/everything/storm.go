@@ -115,7 +115,7 @@ func storm(dial dialFunc) func(*run, context.Context, *Row) error {
 			calling.Go(func() { tally.keepAsking(storming, c, r.Nodes.Ranges) })
 		}
 		calling.Wait()
-		r.wrongRoutes += tally.wrong.Load()
+		r.wrongAnswers += tally.wrong.Load()
 		row.add("storm got", float64(tally.right.Load())/r.config.Hold.Seconds(), "routes/s")
 		row.add("failed", float64(tally.failed.Load()), "lookups")
 		// Near 100%, the rate of routes is the callers' limit and not the cluster's.
