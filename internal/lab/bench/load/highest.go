@@ -15,8 +15,8 @@ import (
 
 // highest is the highest timestamp that any gateway is known to have received. It lives in memory
 // that all of a machine's workers share. A worker reads it just before sending a request, and
-// promise P1 says that the answer must be greater. This checks real-time order exactly, without
-// comparing clocks.
+// promise P1 says that the answer must be greater. This checks real-time order to within some
+// microseconds, without comparing clocks.
 type highest struct {
 	*atomic.Uint64
 	file *os.File
@@ -42,10 +42,13 @@ func mapHighest(file *os.File) (*highest, error) {
 	return &highest{(*atomic.Uint64)(unsafe.Pointer(&page[0])), file, page}, nil
 }
 
-func (h *highest) raise(ts uint64) {
-	for old := h.Load(); ts > old && !h.CompareAndSwap(old, ts); {
+// raise returns the new value.
+func (h *highest) raise(ts uint64) uint64 {
+	old := h.Load()
+	for ts > old && !h.CompareAndSwap(old, ts) {
 		old = h.Load()
 	}
+	return max(old, ts)
 }
 
 func (h *highest) close() {

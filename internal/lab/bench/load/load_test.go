@@ -332,3 +332,18 @@ func FuzzCourier(f *testing.F) {
 		}
 	})
 }
+
+func TestALotteryGivesEachIndexItsShare(t *testing.T) {
+	weights := []float64{50, 0, 25, 1, 10, 10, 4}
+	l := newLottery(weights, 100)
+	shares := make([]float64, len(l))
+	for i, slot := range l {
+		shares[i] += min(slot.share, 1)
+		shares[slot.alias] += 1 - min(slot.share, 1)
+	}
+	for i, share := range shares {
+		if got := 100 * share / float64(len(l)); math.Abs(got-weights[i]) > 1e-9 {
+			t.Errorf("index %d gets %v%%, and not %v%%", i, got, weights[i])
+		}
+	}
+}

@@ -65,7 +65,9 @@ func (w *worker) startGateway(i int, began time.Time) {
 	}
 	w.scheduleMu.Lock()
 	w.gateways[i] = g
-	w.send(w.addRequest(time.Since(w.start), i))
+	now := time.Since(w.start)
+	w.shareFloor()
+	w.hand(g, w.addRequest(now, now, i))
 	w.scheduleMu.Unlock()
 	if w.share.Plan.Routes.Ranges == 0 || w.lookUp(g.(locator)) {
 		w.note(func(t *tick) { t.Starts.add(time.Since(began)) })

@@ -3,7 +3,6 @@ package load
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -14,8 +13,9 @@ type schedule struct {
 	// due is the time of the next request, in seconds. It is a float because rounding each gap to
 	// whole nanoseconds would distort a high rate.
 	due float64
-	// upTo[i] is the sum of the rates of gateways 0 to i.
-	upTo []float64
+	// rate is that of all the gateways.
+	rate     float64
+	gateways lottery
 	// burst is Plan.Burst.
 	burst  float64
 	change rateChange
@@ -49,11 +49,10 @@ func (s *schedule) surge() float64 {
 
 func newSchedule(rates []float64, from time.Duration) *schedule {
 	s := &schedule{due: from.Seconds()}
-	var sum float64
 	for _, rate := range rates {
-		sum += rate
-		s.upTo = append(s.upTo, sum)
+		s.rate += rate
 	}
+	s.gateways = newLottery(rates, s.rate)
 	s.take()
 	return s
 }
@@ -66,10 +65,8 @@ func (s *schedule) next() time.Duration {
 
 // take returns the next request and draws the one after it.
 func (s *schedule) take() (due time.Duration, gateway int) {
-	total := s.upTo[len(s.upTo)-1]
-	gateway, _ = slices.BinarySearch(s.upTo, rand.Float64()*total)
 	due = s.next()
-	rate := total * s.surge()
+	rate := s.rate * s.surge()
 	if c := s.change; s.due >= c.fromS && s.due < c.untilS {
 		if c.factor == 0 {
 			s.due = c.untilS
@@ -78,5 +75,48 @@ func (s *schedule) take() (due time.Duration, gateway int) {
 		}
 	}
 	s.due += rand.ExpFloat64() / rate
-	return due, gateway
+	return due, s.gateways.draw()
+}
+
+// lottery draws an index in proportion to its weight, in constant time, by Walker's alias method.
+// Each index has an equal slot, keeps a share of that, and leaves the rest to a heavier one.
+type lottery []struct {
+	share float64
+	alias int
+}
+
+func newLottery(weights []float64, total float64) lottery {
+	l := make(lottery, len(weights))
+	var light, heavy []int
+	file := func(i int) {
+		if l[i].share < 1 {
+			light = append(light, i)
+		} else {
+			heavy = append(heavy, i)
+		}
+	}
+	for i, weight := range weights {
+		l[i].share = weight * float64(len(weights)) / total
+		l[i].alias = i
+		file(i)
+	}
+	for len(light) > 0 && len(heavy) > 0 {
+		giver := light[0]
+		light = light[1:]
+		taker := heavy[0]
+		heavy = heavy[1:]
+		l[giver].alias = taker
+		l[taker].share -= 1 - l[giver].share
+		file(taker)
+	}
+	return l
+}
+
+func (l lottery) draw() int {
+	at := rand.Float64() * float64(len(l))
+	i := min(int(at), len(l)-1)
+	if at-float64(i) < l[i].share {
+		return i
+	}
+	return l[i].alias
 }

@@ -91,26 +91,39 @@ type tracedRequest struct {
 	gateway int32
 }
 
-// noteDelivery is called for each request that is served, with the worker's mu held.
-func (g *ownGateway) noteDelivery(r *request, now time.Duration) {
-	if !g.isDelivering {
-		g.isDelivering = true
-		g.firstDeliveredAt = now
+// noteDelivery is called for each request that is served, with the worker's mu held. It returns the
+// time.
+func (g *ownGateway) noteDelivery(r *request) time.Duration {
+	if g.delivered%requestsPerReading == 0 {
+		g.deliveredAt = time.Since(g.worker.start)
 	}
+	if g.delivered == 0 {
+		g.firstDeliveredAt = g.deliveredAt
+	}
+	g.delivered++
 	if r.made != 0 {
-		known := milestones{due: r.due, made: r.made, delivered: now}
+		known := milestones{due: r.due, made: r.made, delivered: g.deliveredAt}
 		g.traced = append(g.traced, tracedRequest{known, r.gateway})
+	}
+	return g.deliveredAt
+}
+
+// observe is called after each answer.
+func (g *ownGateway) observe(o client.Observation) {
+	g.endDelivery(o)
+	if g.worker.loop == nil {
+		g.worker.sendOverdue()
 	}
 }
 
-// observe completes the traces of the requests that an answer has just served.
-func (g *ownGateway) observe(o client.Observation) {
+// endDelivery completes the traces of the requests that an answer has just served.
+func (g *ownGateway) endDelivery(o client.Observation) {
 	w := g.worker
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// The client read the clock just before it delivered the first request of the answer.
 	sent := g.firstDeliveredAt - o.RoundTrip
-	g.isDelivering = false
+	g.delivered = 0
 	if len(g.traced) == 0 {
 		return
 	}

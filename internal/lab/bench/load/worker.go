@@ -20,6 +20,9 @@ const (
 	// maxSendsInARow is the most requests that are handed to clients before the clients get a turn
 	// to read their answers.
 	maxSendsInARow = 1024
+	// Reading the clock, or memory that other workers write, costs as much as a request does. So
+	// requests that are made in a row, or answered together, share a reading, up to this many.
+	requestsPerReading = 8
 	// Waking for every request would cost more than the request, so a busy worker sleeps at least
 	// minSleep. This is part of every wait, and shows as lag.
 	minSleep = 20 * time.Microsecond
@@ -54,7 +57,7 @@ type worker struct {
 	loop              *eventLoop // It is nil unless the clients are polled.
 	spare             chan *tick // Ticks that have been sent, to be used again.
 
-	// scheduleMu guards the next four fields. The schedule is nil except while run is running.
+	// scheduleMu guards the next five fields. The schedule is nil except while run is running.
 	scheduleMu sync.Mutex
 	// gateways has nil for each that is being restarted.
 	gateways []gateway
@@ -62,6 +65,8 @@ type worker struct {
 	lookupsDue float64
 	schedule   *schedule
 	end        time.Duration
+	// droveUntil is when the event loop's last stint ended.
+	droveUntil time.Duration
 
 	mu    sync.Mutex // Never held while calling a gateway, which may answer at once.
 	start time.Time
@@ -76,8 +81,10 @@ type worker struct {
 	// tickBeganAt. All other waiting requests have waited through the whole tick.
 	recent      int
 	tickBeganAt time.Duration
-	unsampled   int   // The requests that have been made since the last sample or trace.
-	alarms      int64 // How many of stock.Alarms have been counted as violations.
+	// floor is the highest timestamp that anyone is known to have received.
+	floor     uint64
+	unsampled int   // The requests that have been made since the last sample or trace.
+	alarms    int64 // How many of stock.Alarms have been counted as violations.
 	// sent is guarded by scheduleMu.
 	sent sentMeter
 }
@@ -172,6 +179,11 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 		return err
 	}
 	defer timer.close()
+	if w.loop != nil {
+		running, stop := context.WithCancel(w.life)
+		defer stop()
+		w.background.Go(func() { w.interruptGoroutines(running) })
+	}
 	w.mu.Lock()
 	// Convert start to a monotonic time, so that a later step of the wall clock has no effect.
 	w.start = time.Now().Add(time.Until(start))
@@ -226,7 +238,10 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 			}
 		}
 		if w.loop != nil {
-			err = w.drive(timer)
+			w.drive()
+			w.scheduleMu.Unlock()
+			err = timer.sleep(0)
+			w.scheduleMu.Lock()
 		} else {
 			err = w.sleep(timer)
 		}
@@ -237,46 +252,6 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 }
 
 func (w *worker) spins() bool { return w.share.Cores != nil || w.loop != nil }
-
-// drive runs the event loop for a while. It then lets the goroutines run, which serve the clients'
-// connections and the lookups.
-func (w *worker) drive(timer *preciseTimer) error {
-	const (
-		// The goroutines' turn comes when the loop has nothing to do, but not before minStint,
-		// since even an empty one takes up to emptyYield. A loop that is behind gives way after
-		// maxStint.
-		minStint   = 50 * time.Microsecond
-		maxStint   = 500 * time.Microsecond
-		emptyYield = 5 * time.Microsecond
-	)
-	began := time.Since(w.start)
-	now := began
-	var idle time.Duration
-	for isIdle := false; now < began+minStint || (!isIdle && now < began+maxStint); {
-		isIdle = w.sendDue(now)+w.loop.turn() == 0
-		before := now
-		now = time.Since(w.start)
-		if isIdle {
-			idle += now - before
-		}
-	}
-	w.scheduleMu.Unlock()
-	err := timer.sleep(0)
-	w.scheduleMu.Lock()
-	yielded := time.Since(w.start) - now
-	if began >= 0 {
-		w.note(func(t *tick) {
-			t.Time.Loop += now - began - idle
-			t.Time.Idle += idle
-			if yielded <= emptyYield {
-				t.Time.Idle += yielded
-			} else {
-				t.Time.Goroutines += yielded
-			}
-		})
-	}
-	return err
-}
 
 // sleep lets the clients run. The timer is read through the same poller as their sockets, so it is
 // noticed as late as an answer is. That lag is sampled once for every requestsPerSample requests.
@@ -303,18 +278,33 @@ func (w *worker) sleep(timer *preciseTimer) error {
 
 // sendDue returns how many requests had fallen due.
 func (w *worker) sendDue(now time.Duration) (count int) {
-	for ; count < maxSendsInARow; count++ {
-		if w.schedule.next() >= min(now, w.end) || w.waiting() >= maxWaiting {
-			break
+	until := min(now, w.end)
+	for ; count < maxSendsInARow && w.schedule.next() < until; count++ {
+		if count%requestsPerReading == 0 {
+			if w.shareFloor() >= maxWaiting {
+				break
+			}
+			if count > 0 {
+				now = time.Since(w.start)
+			}
 		}
 		due, index := w.schedule.take()
-		if w.gateways[index] == nil {
+		g := w.gateways[index]
+		if g == nil {
 			continue // A gateway takes no requests until it has started.
 		}
-		w.send(w.addRequest(due, index))
-		w.lookUpIfDue(w.gateways[index], due)
+		w.hand(g, w.addRequest(now, due, index))
+		w.lookUpIfDue(g, due)
 	}
 	return count
+}
+
+// shareFloor exchanges the floor with the other workers. It returns how many requests wait.
+func (w *worker) shareFloor() (waiting int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.floor = w.highest.raise(w.floor)
+	return len(w.requests) - len(w.free)
 }
 
 // sendOverdue is called between answers, and sends the requests that have fallen due. A burst of
@@ -335,8 +325,8 @@ func (w *worker) waiting() int {
 	return len(w.requests) - len(w.free)
 }
 
-// addRequest records a request that has fallen due, and returns its tag.
-func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
+// addRequest records a request that is about to be handed to its client, and returns its tag.
+func (w *worker) addRequest(now, due time.Duration, gateway int) (tag uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if last := len(w.free) - 1; last >= 0 {
@@ -346,30 +336,34 @@ func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
 		tag = uint32(len(w.requests))
 		w.requests = append(w.requests, request{})
 	}
-	w.requests[tag] = request{due: due, gateway: int32(gateway)}
+	w.requests[tag] = request{due: due, floor: w.floor, gateway: int32(gateway), state: inFlight}
 	if due >= w.tickBeganAt {
 		w.recent++
 	}
 	if due >= 0 {
-		now := time.Since(w.start)
 		w.current.Lags.add(now - due)
 		w.unsampled++
 		if w.loop != nil && w.unsampled == requestsPerTrace {
 			w.unsampled = 0
-			w.requests[tag].made = now
+			w.requests[tag].made = time.Since(w.start)
 		}
 	}
 	return tag
 }
 
-// send hands a request to its client, and says whether that took it.
-func (w *worker) send(tag uint32) bool {
+// resend is hand for a request that has failed.
+func (w *worker) resend(tag uint32) bool {
 	w.mu.Lock()
 	r := &w.requests[tag]
-	r.floor = w.highest.Load()
+	r.floor = w.highest.raise(w.floor)
 	r.state = inFlight
 	g := w.gateways[r.gateway]
 	w.mu.Unlock()
+	return w.hand(g, tag)
+}
+
+// hand gives a request to its client, and says whether that took it.
+func (w *worker) hand(g gateway, tag uint32) bool {
 	err := errRestarting
 	if g != nil {
 		err = g.request(uint64(tag))
@@ -389,7 +383,7 @@ func (w *worker) retry() (failures int) {
 	for _, gateway := range gateways {
 		for range maxSendsInARow {
 			tag, found := w.takeFailed(gateway)
-			if !found || !w.send(tag) {
+			if !found || !w.resend(tag) {
 				break
 			}
 		}
@@ -436,11 +430,18 @@ func (w *worker) answerAndTrace(tag, ts uint64, err error, g *ownGateway) {
 		w.current.violate("timestamp %d answered a request sent after %d had been received",
 			ts, r.floor)
 	}
-	w.highest.raise(ts)
+	// The rest of a batch's timestamps are shared later. A wrong answer that is below one of those,
+	// and not below the first, is a duplicate, which the merge catches.
+	if ts != w.floor+1 && ts > w.floor {
+		w.highest.raise(ts)
+	}
+	w.floor = max(w.floor, ts)
 	w.current.saw(ts)
-	now := time.Since(w.start)
+	var now time.Duration
 	if g != nil {
-		g.noteDelivery(r, now)
+		now = g.noteDelivery(r)
+	} else {
+		now = time.Since(w.start)
 	}
 	if r.due >= 0 {
 		w.current.Answered++
