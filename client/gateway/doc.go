@@ -17,7 +17,8 @@
 //
 //  1. Hedge (hedge.go). A batch that is later than about 98% of the others is sent again to a
 //     standby, and then to each other frontend in turn. Such extra messages are paid for from a
-//     token bucket that ordinary batches fill. Hedges wait longer while the frontend is saturated.
+//     token bucket that ordinary batches fill. While the frontend is saturated, hedges wait
+//     longer, and a silence must be longer before it casts doubt on the path.
 //  2. Fail over (choice.go). A standby overtakes the current frontend when it answers a hedge
 //     first. If that happens twice in a row, the gateway moves to the standby. A late answer from
 //     the old frontend brings the gateway back, unless the pause was long or keeps happening.

@@ -101,6 +101,8 @@ type period struct {
 	served, load              map[string]int
 	batches, extras, moves    int
 	dials, messages, byMember int
+	// doubts counts what would have a real client suspect its path, and make copies over TCP.
+	doubts int
 }
 
 // newFleet has three members, of which the first leads. Everything is spread over three zones,
@@ -258,7 +260,7 @@ func (c *client) takeRoster(from *gateway.Frontend, fe *frontend) {
 
 func (c *client) Disconnect(to *gateway.Frontend) { to.Session = nil }
 
-func (*client) SuspectLoss(*gateway.Frontend, time.Duration) {}
+func (c *client) SuspectLoss(*gateway.Frontend, time.Duration) { c.fleet.period.doubts++ }
 
 func (c *client) Check(to *gateway.Frontend) {
 	f := c.fleet
@@ -274,6 +276,9 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 	session := to.Session
 	f.period.messages++
 	f.period.load[to.Addr]++
+	if q.Retries > 0 {
+		f.period.doubts++
+	}
 	if fe.listing.Member {
 		f.period.byMember++
 	}

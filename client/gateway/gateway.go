@@ -30,7 +30,8 @@ type Network interface {
 	// that session with Gateway.Up or Gateway.Down.
 	Connect(*Frontend)
 	Disconnect(*Frontend)
-	// Ask sends a batch, which may be lost.
+	// Ask sends a batch, which may be lost. Retries above zero are a sign that the path is broken,
+	// so they are zero while a queue would explain the wait.
 	Ask(*Frontend, batch.Batch)
 	// SuspectLoss says that datagrams to a frontend may have been blocked since some time. The next
 	// retry to it should therefore go over TCP as well.
@@ -209,7 +210,7 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	standby := g.choice.current
 	// If two standbys have not answered either, and an election would be over by now, all our
 	// datagrams may be blocked. The current frontend then gets one retry that also goes over TCP.
-	mayBeBlocked := b.Retries > 2 && now-g.askedAt >= connectionAfter
+	mayBeBlocked := b.Retries > 2 && now-g.askedAt >= max(connectionAfter, g.hedger.patience)
 	if standby != nil && mayBeBlocked && !g.triedConnection && !g.choice.isCovered(standby) {
 		g.triedConnection = true
 		g.config.Network.SuspectLoss(standby, g.askedAt)
@@ -250,6 +251,9 @@ func (g *Gateway[T]) send(now time.Duration, to *Frontend, b batch.Batch) {
 	lost := to.sent.note(now, b)
 	if lost && to == g.choice.current {
 		g.hedger.lossyUntil = now + lossMemory
+	}
+	if now-g.askedAt < g.hedger.patience {
+		b.Retries = 0
 	}
 	g.config.Network.Ask(to, b)
 }
@@ -321,6 +325,7 @@ func (g *Gateway[T]) learn(
 ) {
 	c := &g.choice
 	roundTrip := now - sent.at
+	g.hedger.notePatience(now, roundTrip, answer.Interval)
 	c.weighShield(now, from, sent.at, useful)
 	if g.choice.isCovered(from) {
 		return // A probe's answer is no reason to move.

@@ -38,6 +38,10 @@ const (
 	// Once two standbys have had their turns, the first retry after connectionAfter goes to the
 	// current frontend. It is sent over TCP too, which helps if all datagrams are blocked.
 	connectionAfter = batch.ElectionTime
+	// A frontend that paces has no time to spare, so it needs long to catch up after a pause.
+	// After one of 50 ms, requests waited for up to 150 ms (journal/spells.md), which is when the
+	// first retry after pacedPatience leaves.
+	pacedPatience = 4 * batch.ElectionTime
 	// A wait beyond doubleAfter has outlasted an election, and is more likely a long queue. The
 	// gaps then double, or thousands of gateways would keep that queue long with their retries.
 	doubleAfter = 2 * batch.ElectionTime
@@ -69,6 +73,8 @@ type hedger struct {
 	// The current frontend counts as saturated until pacedUntil, and the path to it as lossy until
 	// lossyUntil.
 	pacedUntil, lossyUntil time.Duration
+	// patience is the longest silence that a queue would explain, by the last answer.
+	patience time.Duration
 	// delayBeforePause is restored if one of the next answersToWatch is timely.
 	delayBeforePause time.Duration
 	answersToWatch   int
@@ -103,6 +109,15 @@ func (h *hedger) measure(roundTrip, recent time.Duration, needless bool) {
 	h.delay = min(max(h.delay, minHedgeDelay, recent+recent/4), maxRetryGap)
 }
 
+// notePatience takes any answer. A copy over TCP costs a frontend three times what a datagram does.
+// If a queue drew copies from a whole fleet, they would keep that queue long (journal/spells.md).
+func (h *hedger) notePatience(now, roundTrip, interval time.Duration) {
+	h.patience = min(2*roundTrip, maxFleetRetryGap)
+	if interval > 0 || now < h.pacedUntil {
+		h.patience = max(h.patience, pacedPatience)
+	}
+}
+
 // notePause undoes the rise in the delay that a pause of the frontend has caused. Hedges must stay
 // quick at a frontend that keeps pausing, even one that paces, because only they can expose it.
 // Races seldom do: a gateway sends few new batches during a pause, so most races fall between
@@ -129,11 +144,17 @@ func (h *hedger) timeout(
 	if h.delay != 0 {
 		timeout = min(max(h.delay, recent+recent/4), max(maxHedgeDelay, 2*recent))
 	}
-	if now < h.pacedUntil && now >= h.lossyUntil {
+	isLazy := now < h.pacedUntil && now >= h.lossyUntil
+	if isLazy {
 		timeout = max(timeout, lazyHedgeDelay, 2*recent)
 	}
 	if retries > 0 {
 		timeout = max(timeout/2, minRetryGap, waited/3)
+	}
+	if isLazy && retries > 0 {
+		// Two frontends have the batch, and a live one answers it as soon as an election ends. More
+		// copies would all be answered then too, while everybody waits.
+		timeout = max(timeout, batch.ElectionTime, waited)
 	}
 	if waited > doubleAfter {
 		timeout = max(timeout, waited)

@@ -114,10 +114,19 @@ func (c *choice) isDueToRace(now time.Duration, f *Frontend, tokens float64) boo
 		return false
 	case !f.raced:
 		return true
+	case c.isAsBusy(f):
+		return now-f.racedAt >= sparedFactor*routineGap && tokens >= routineReserve
 	case c.waits.haveRisen() && now-f.racedAt >= c.raceGap(f, searchGap<<f.searchBackoff):
 		return true
 	}
 	return now >= f.raceAt && tokens >= routineReserve
+}
+
+// isAsBusy says that pacing explains the gateway's waits, and that a standby paced about as much in
+// its last answer. Races would then only take capacity, and balancing evens such frontends out.
+func (c *choice) isAsBusy(f *Frontend) bool {
+	interval := c.current.pauses.last
+	return c.waits.recent <= interval && f.pauses.last > interval/2
 }
 
 func (c *choice) isOnTrial(f *Frontend) bool { return f == c.proposed || f.score > 0 }

@@ -68,3 +68,18 @@ func TestFaultsInTheBudgetOfHedgesAreCaught(t *testing.T) {
 	caught("TestALookupWithoutTokens", "the lookup took",
 		"time.Since(h.sentAt) >= h.unpaidDelay", "false")
 }
+
+func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
+	caught := func(run, says, file, old, edited string) {
+		mutant.Caught(t, clientModule+"/gateway", run, says,
+			mutant.Edit{File: "client/gateway/" + file, Old: old, New: edited})
+	}
+	caught("TestAPauseOfSaturated", "doubts", "hedge.go",
+		"max(h.patience, pacedPatience)", "h.patience")
+	caught("TestAStandingQueue", "doubts", "hedge.go", "min(2*roundTrip, maxFleetRetryGap)", "0")
+	caught("TestAnElectionAtSaturation", "retries", "hedge.go", "isLazy && retries > 0", "false")
+	caught("TestEquallySaturated", "extra messages", "race.go",
+		"case c.isAsBusy(f):", "case false:")
+	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
+		"c.waits.recent <= interval && ", "")
+}
