@@ -15,10 +15,11 @@
 // The rest of this comment specifies what docs/fast-lane.md leaves out. Sizes in brackets are in
 // bytes. In the serial of a Welcome, bit 0 offers pacing, bit 1 Detour and Report, bit 2 proofs,
 // bit 3 calls, bit 4 the leader's clock, bits 7 and 9 lookups, bit 8 zones in the roster, bit 12
-// the route feed (package routefeed), bit 16 lingering, bit 17 check-ins, and bit 18 lookups as
-// datagrams. A caller asks for bits 3, 4, 8 and 16 to 18 in the serial of its Hello. The serial of
-// a member's Roster is the most gateways that it has had in the last minutes. From 500 on, a
-// gateway should take turns at the members, as package gateway does.
+// the route feed (package routefeed), bit 16 lingering, bit 17 check-ins, bit 18 lookups as
+// datagrams, bit 19 tickets, and bit 20 check-ins as datagrams. In an Opened, bits 3, 7, 9 and 12
+// say what a connection would offer. A caller asks for bits 3, 4, 8 and 16 to 18 in the serial of
+// its Hello. The serial of a member's Roster is the most gateways that it has had in the last
+// minutes. From 500 on, a gateway should take turns at the members, as package gateway does.
 //
 // # Calls
 //
@@ -81,6 +82,10 @@
 //     connection after 50 ms, and counts it as a hedge.
 //   - An errand is dropped unless it comes from the IP address of the session's connection. So a
 //     caller whose errands keep getting lost should keep to the connection.
+//
+// In a session that a ticket has opened, a relay takes errands too. If its routes and their tag do
+// not all fit, its answer is the first byte alone. The tag's key is the last 32 bytes of the keys
+// of the session with the leader, if a ticket has opened that.
 //
 // # Frames between servers
 //

@@ -4,7 +4,8 @@ package port
 // connects at once can fill a queue that lies ahead of the sockets, where the members' own packets
 // have no priority. They then lose their leader, or never find one, and the fleet tries again.
 //
-// So gateways are let in only as fast as the member keeps its leader (AIMD, but with a
+// Tickets spare a running fleet that, but not one that starts with the members, nor gateways of
+// 0.2.0. So gateways are let in only as fast as the member keeps its leader (AIMD, but with a
 // multiplicative increase). The rest wait in silence, since a refusal would bring another attempt.
 // Servers and operators, who may be needed to get a leader, never wait here.
 
@@ -19,11 +20,11 @@ import (
 
 const (
 	intakeStep = 100 * time.Millisecond
-	// These bound the tickets that are issued in a step. At mostTickets none are needed.
-	leastTickets = 5
-	mostTickets  = 4096
-	// Up to savedTickets are kept while nobody waits, so that a few callers are never delayed.
-	savedTickets = 256
+	// These bound the tokens that are issued in a step. At mostTokens none are needed.
+	leastTokens = 5
+	mostTokens  = 4096
+	// Up to savedTokens are kept while nobody waits, so that a few callers are never delayed.
+	savedTokens = 256
 )
 
 var errNoLeaderYet = errors.New("this member takes few new gateways until it has a steady leader")
@@ -31,15 +32,15 @@ var errNoLeaderYet = errors.New("this member takes few new gateways until it has
 // intake is a token bucket for gateways' handshakes. It is safe for concurrent use, with one caller
 // of step. A nil one is open.
 type intake struct {
-	tickets chan struct{}
+	tokens chan struct{}
 	// perStep is the present rate.
 	perStep int
 	isOpen  atomic.Bool
 }
 
 func newIntake() *intake {
-	i := &intake{tickets: make(chan struct{}, savedTickets), perStep: leastTickets}
-	i.issue(savedTickets)
+	i := &intake{tokens: make(chan struct{}, savedTokens), perStep: leastTokens}
+	i.issue(savedTokens)
 	return i
 }
 
@@ -57,31 +58,31 @@ func (p *Port) PaceGateways(ctx context.Context, hasLeader func() bool) {
 // step takes one second from the least rate to the most, or back.
 func (i *intake) step(hasLeader bool) {
 	if hasLeader {
-		i.perStep = min(2*i.perStep, mostTickets)
+		i.perStep = min(2*i.perStep, mostTokens)
 	} else {
-		i.perStep = max(i.perStep/2, leastTickets)
+		i.perStep = max(i.perStep/2, leastTokens)
 	}
-	i.isOpen.Store(i.perStep == mostTickets)
+	i.isOpen.Store(i.perStep == mostTokens)
 	i.issue(i.perStep)
 }
 
 func (i *intake) issue(count int) {
 	for range count {
 		select {
-		case i.tickets <- struct{}{}:
+		case i.tokens <- struct{}{}:
 		default:
 			return // Nobody waits, and the bucket is full.
 		}
 	}
 }
 
-// enter waits for a ticket.
+// enter waits for a token.
 func (i *intake) enter(deadline time.Time) error {
 	if i == nil || i.isOpen.Load() {
 		return nil
 	}
 	select {
-	case <-i.tickets:
+	case <-i.tokens:
 		return nil
 	case <-time.After(time.Until(deadline)):
 		return errNoLeaderYet

@@ -35,8 +35,8 @@ func TestAFleetWaitsUntilTheMemberHasALeader(t *testing.T) {
 				t.Errorf("%d gateways were let in, and not %d to %d", n, least, most)
 			}
 		}
-		mustHaveEntered(0, savedTickets, savedTickets)
-		mustHaveEntered(4*time.Second, savedTickets+100, 500)
+		mustHaveEntered(0, savedTokens, savedTokens)
+		mustHaveEntered(4*time.Second, savedTokens+100, 500)
 		hasLeader.Store(true)
 		mustHaveEntered(500*time.Millisecond, 500, 1000)
 		mustHaveEntered(time.Second, fleet, fleet)
@@ -51,7 +51,7 @@ func TestOnlyGatewaysWaitAtTheIntake(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer p.Close()
-		p.intake = new(intake) // It never has a ticket.
+		p.intake = new(intake) // It never has a token.
 		dialer := Dialer{Machine: machine.Real(), Identity: ca.Identity(role, "b")}
 		go func() {
 			if conn, err := dialer.Dial(t.Context(), p.Addr().String()); err == nil {
