@@ -34,6 +34,7 @@ var events = []event{
 	{name: "majority-off", play: (*run).loseMajority},
 	{name: "fleet-start", play: restartFleet(false)},
 	{name: "fleet-start-failover", play: restartFleet(true)},
+	{name: "revocation", play: (*run).revoke},
 	{name: "light-fleet", play: (*run).attachLight, needsCores: true},
 	{name: "all-frozen", play: (*run).freezeAll},
 	{name: "cold-routers", play: storm(dialRouter), needsRanges: true, needsCores: true},

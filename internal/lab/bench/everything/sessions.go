@@ -107,14 +107,32 @@ func restartFleet(killsLeader bool) func(*run, context.Context, *Row) error {
 			row.addTimeSince("new leader seen after", killed)
 		}
 		err = r.awaitCalm(ctx, row, "all served after", row.from, areAllServed)
-		made := float64(connectionsMade()-before) / float64(r.config.Load.Gateways)
-		row.add("connections", made, "a gateway")
+		r.addConnections(row, before)
 		if err != nil || !killsLeader {
 			return err
 		}
 		row.to = time.Now()
 		return r.Group.Start(ctx)
 	}
+}
+
+// revoke revokes a name that nobody has. Every gateway must then learn the new list.
+func (r *run) revoke(ctx context.Context, row *Row) error {
+	before := connectionsMade()
+	args := []string{"cert", "revoke", "--yes", "--role=gateway", fmt.Sprint("--name=lost", r.turn)}
+	command := r.Group.Command(ctx, r.Group.Members[0], append(args, r.Group.OperatorFlags()...)...)
+	if out, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	row.to = row.from.Add(r.config.Hold)
+	err := r.waitUntil(ctx, row.to)
+	r.addConnections(row, before)
+	return err
+}
+
+func (r *run) addConnections(row *Row, before int) {
+	made := float64(connectionsMade()-before) / float64(r.config.Load.Gateways)
+	row.add("connections", made, "a gateway")
 }
 
 // connectionsMade counts the TCP connections that have been attempted in this network namespace,
