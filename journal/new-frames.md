@@ -5,7 +5,8 @@ doubles its wait. So four features join version 2 of the fast lane, and their fr
 together, before any is built: lingering, check-ins, errands as datagrams, and tickets. QUIC was timed
 first, and a resumed connection costs a server over 30 times as much to open as a ticket does.
 
-This entry is a design. [The manual](../docs/fast-lane.md) has the features that are built.
+This entry is a design. [The manual](../docs/fast-lane.md) has the features that are built, and
+[tickets](tickets.md) says where they differ.
 
 ## QUIC, or tickets of our own
 

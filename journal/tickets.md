@@ -1,0 +1,76 @@
+# Sessions that a ticket opens
+
+Each gateway kept a TLS connection to every member, at 1.6 ms and 50 KiB each. That capped a fleet at
+16,400 gateways, and made its start feed itself. [The frames](new-frames.md) for sessions without
+connections were settled first. This entry is about the frontend's side of them: what was built, where
+it left that design, and what it costs. Such a session takes 2.5 KB, and opens in about 25 µs.
+
+## Where the design changed
+
+**The table holds pointers, and is not flat.** The plan was a slot without pointers for each session.
+But a request waits in a loop with a reference to its session, for as long as there is no leader. If the
+slot were reused meanwhile, the answer would be sealed under the next session's key, with the old
+serial. That session could take a timestamp from before its own request. A generation number in every
+waiting request would cure it. Leaving the old object to the collector cures it with no code, and the
+loops then serve both kinds of session through one type. Go's AES-GCM is also a heap object, so a flat
+slot would need `unsafe`, or a key schedule for each datagram. Two ciphers are 1.8 of the 2.5 KB, and
+the collector does not scan them. While 100,000 sessions opened, marking took 4% of a member's time.
+
+**A pending session is already in the table.** The design kept it in a ring until its address was proved.
+Then a loop would have had to build the session, and so allocate, or hand the first Ask to another
+goroutine. Now the desk builds it, the ring only bounds how many are pending, and the loop changes
+one word. An Ask can be the proof.
+
+**There is a Goodbye.** A closed connection told the frontend at once. Without it, a fleet that restarts
+counts twice for 20 s, and the members remember their largest count for minutes. It is taken from any
+address, since a gateway behind a NAT that has rebound has no other. If it is lost, two reports with
+one ID are listed once. A gateway that is killed stays listed for 15 s.
+
+**Pages are plain pagination.** Repeating the members on every page needed rules for merging, and for
+members that fill a page. Now the gateway reads on at once, and gets the body of a whole Roster.
+
+**Without TLS the path is the same.** The issuer's key is then public, so every gateway has one constant
+ticket and needs no first contact. Its datagrams are sealed, which protects against nobody who can read
+them. It saves a second kind of opening, and the frontend's nonce still proves the address.
+
+**Gone is sent only for IDs with the top bit set.** Without TLS, a gateway of 0.2.0 takes any datagram
+with its session's ID as a sign that datagrams get through.
+
+## What the design had missed
+
+| problem | what was done |
+|---|---|
+| A socket on a wildcard answers from the host's primary address. A connection had told the frontend which address was called. | Such a socket asks for `IP_PKTINFO` with each datagram. |
+| Whoever steals a frontend's key can forge tickets with any name and end. | A session lasts six hours at most, whatever its ticket says. It ends when the issuer's certificate is revoked, also after a renewal. |
+| A handshake checks the authorities that are trusted now, and a ticket would not. | The key for tickets is derived from `ca.crt` too. |
+| A renewal between making a ticket and signing its admission would let the old key's thief pass for the new certificate. | `Issue` returns the certificate, and the caller compares. |
+| A CheckIn that is lost takes its hold with it, where TCP would have repeated it. | A RosterPage is sent only once the hold has been noted, and the gateway repeats until it has one. |
+| A suspended certificate may become good again. | A revoked grant is never reused. |
+
+## Sharing the table
+
+A fixed limit for an identity would be wrong, since a whole fleet may have one certificate. So an
+identity may open a session only while it has fewer than are free, as a switch shares its buffer. One
+name gets half of the table, which is 122,880 sessions, and the next gets half of the rest. Evicting the
+largest identity's sessions, as the port does with connections, would let a replayed Open end a live one.
+
+The ring has no such share. A replayed Open carries its victim's name, so a share would let a
+bystander lock a fleet out. In a ring, a flood only shortens the time for the proof, and the desk's
+own speed keeps that above 160 ms. A flood beyond that speed drops honest Opens too, and their
+gateways then connect.
+
+## What was not deleted
+
+The port's intake stays. It lets handshakes in slowly while a member has no leader. A running fleet no
+longer needs it, but gateways of 0.2.0 do, and so does a fleet that is switched on with the members.
+
+## How it is checked
+
+The simulator in `internal/tso/ticketed` runs the shipped opening against an attacker who replays every
+datagram, from any address. Frontends restart with the same session IDs, gateways restart and are copied
+with their tickets, and certificates are renewed, revoked and suspended. Seventeen mutants remove one
+rule each. Its only failure on fresh seeds was the test's own: a copy of the thief shares the thief's
+limit, and was rightly not served. `spec/opening.pml` has the two nonces, the address and revocation.
+
+**What no nonce can cure:** a VM that is copied or put back in the middle of a session has that
+session's keys and serials. So has one with a TLS connection.
