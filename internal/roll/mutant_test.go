@@ -131,6 +131,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			deadlineGo, "m.RollLeft > 0", "false"},
 		{"routes outlast the deadline", inSim, "TestRecoverBesideAMajority", "is confirmed",
 			"internal/consensus/leadership/quorumcheck.go", "now >= s.replaceableAt", "false"},
+		{"members that were all off give routes", inSim, "TestMembersThatWereAllOff", "give routes",
+			deadlineGo, " && !n.isUnproven()", ""},
 		{"a call outlasts the roll", inPlacement, "TestOnlyStorageNodesGetRoutes", "a call",
 			"internal/placement/routes.go", "rr.quorum.confirmGeneration(ctx)", "nil"},
 		{"a frame outlasts the roll", inPlacement, "TestOnlyStorageNodesGetRoutes", "a frame",

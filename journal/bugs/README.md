@@ -139,6 +139,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [recover-unreached-majority](recover-unreached-majority.md): `recover` beside a majority that nobody can reach starts a second group.
 - [recovery-needs-full-disk](recovery-needs-full-disk.md): one member's full disk stops every recovery, though a sound majority runs.
 - [removed-keepers](removed-keepers.md): `node remove` lets a replaced majority serve timestamps again.
+- [replaced-group-returns-with-routes](replaced-group-returns-with-routes.md): members that a `restore` had replaced gave old routes when they all returned.
 - [replaced-majority-gives-routes](replaced-majority-gives-routes.md): a majority that `recover` had replaced gave old routes.
 - [replaced-majority-gives-safe-point](replaced-majority-gives-safe-point.md): a majority that `recover` had replaced could give clients an old safe point.
 - [reserve-by-name](reserve-by-name.md): a second machine under a member's name lets two groups serve.

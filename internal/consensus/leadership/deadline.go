@@ -19,7 +19,8 @@ import (
 //  3. A process that has done neither has no deadline, and must first settle a roll.
 //
 // Past the deadline, a group gives no timestamps, and no routes to gateways, unless it hears all
-// its members (horizon.go). See journal/bugs/old-majority-drops-pauses.md and spec/deadline.pml.
+// its members (horizon.go) and its log is not in doubt (unproven.go). See spec/deadline.pml and
+// journal/bugs/old-majority-drops-pauses.md.
 
 // RollLease is how long a roll lets a group serve.
 const RollLease = 30 * time.Second
@@ -57,7 +58,8 @@ func (n *Node) rollEnd() time.Duration {
 // replaceableAt is the moment of steady time from which a later generation may be serving.
 func (n *Node) replaceableAt() time.Duration {
 	end := n.rollEnd()
-	if end < n.Now+AllHeardLease {
+	// A restore needs no member, so hearing them all shows nothing if they may all have been off.
+	if end < n.Now+AllHeardLease && !n.isUnproven() {
 		return max(end, n.allHeardUntil(n.horizon().Voters))
 	}
 	return end

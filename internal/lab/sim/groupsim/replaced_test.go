@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,37 @@ func TestAReplacedMajorityStaysSilentAfterARestartWithSlowClocks(t *testing.T) {
 		}
 		s.Run(10 * time.Second)
 	})
+}
+
+// A restore may have replaced all the members while they were off. Only the keepers would know.
+func TestMembersThatWereAllOffGiveNoRoutesWithoutTheKeepers(t *testing.T) {
+	for _, haveRebooted := range []bool{false, true} {
+		playWithRoll(t, 3, 3, func(s scene) {
+			givesRoutes := func() bool {
+				return slices.ContainsFunc(s.Members, func(m *Member) bool {
+					return m.node != nil && !m.serving.MayBeReplaced(m.monotonic())
+				})
+			}
+			for _, m := range s.Members {
+				m.Kill()
+				if haveRebooted {
+					m.Reboot()
+				}
+			}
+			s.Run(time.Minute)
+			setDown(true, s.keepers...)
+			for _, m := range s.Members {
+				m.Start()
+			}
+			if s.RunUntil(10*time.Second, givesRoutes) {
+				t.Fatal("the members give routes, though a restore may have replaced them")
+			}
+			setDown(false, s.keepers...)
+			if !s.RunUntil(10*time.Second, givesRoutes) {
+				t.Fatal("the members give no routes, though the keepers are back")
+			}
+		})
+	}
 }
 
 // The two clocks never agree on whether the pause has happened.
