@@ -40,6 +40,61 @@ stayed near 100 ms, and ten such gateways raised the median wait for a timestamp
 Members on `0.0.0.0` and `[::]`, with several addresses each, answered datagrams at the addresses that they advertised, in IPv4 and IPv6. When a gateway's
 preferred IPv6 address changed, its lookups moved to the connection within 104 ms.
 
+**Mixed releases.** A cluster of 34cd99f6 was upgraded one process at a time, changed its leader five times between old and new members, and was partly rolled back.
+No lookup took over 150 ms. Transactions of both clients waited 5.5 to 5.9 s during the handovers, which came a second apart beside splits and merges. That was not traced.
+
+**Lingering.** With all frontends on one core and 435 gateways, the frontends' intervals reached 5 ms. The leader was killed, and the next one frozen. All of 2.5 million answers
+were in order, and no request of a running gateway waited over 710 ms. The intervals were zero within 3 s of the load's end. The run did not record how much of an interval was linger.
+
+## Sessions without connections, at f8137c65
+
+These runs had no TLS, since only such gateways used tickets then. No answer of 790,000 was wrong, but two stalls are new. A lookup's retries are now all datagrams.
+
+| fault | longest lookup, ms | longest wait for a timestamp, ms |
+|---|---|---|
+| all frontends crash and restart | 444 | 282 |
+| the gateway's firewall starts to reject UDP | 248 | 77 |
+| the gateway gets another address | 5,673 | 272 |
+| all datagrams lost from one moment on | 1,318 | 1,025 |
+| **30% of datagrams lost, each way** | **6,042** | 1,112 |
+| **datagrams of over 900 bytes vanish, and routes have long bounds** | **no answer in 24 s** | 18 |
+| the same at dca331d7, with connections | 103 | 18 |
+
+The packages for tickets, openings and admissions were read for reused keys and nonces, replays, amplification, unbounded memory, and a contact that lies. Nothing was found. That was
+a reading only: the client's side under TLS had not been merged.
+
+## Recoveries and moving in, at dca331d7
+
+The operator was a script that added the flags which a refusal named, if they were true. It then did whatever those left open. One wrong answer was found and fixed:
+[replaced-group-returns-with-routes](../bugs/replaced-group-returns-with-routes.md). No case gave an old timestamp.
+
+| case | outcome |
+|---|---|
+| After `recover`, two stopped members start on their disks, cut from the third and from the keepers. | They gave no timestamp and no route. |
+| Then the third is stopped, `recover` runs on those two, and the third returns. | The command asked for the third. Every answer was in order. |
+| One backup is restored on two machines, and both start beside the three old members. | Only the later restore gave timestamps, with and without the keepers in reach. |
+| After `restore`, all three old members return without a reboot. | **They gave old routes.** With the fix they gave none. |
+| The same, with a reboot. | They gave nothing. |
+| A cluster with a floor 10 minutes ahead loses its members, and `init --cluster-id` is run by mistake. | Its nodes were refused, also after a restart, and their logs named `restore`. That then worked, above the old timestamps. |
+
+In the last case `status` said "HEALTHY" and "there are no storage nodes yet" beside the three refused nodes, and the mistaken cluster gave timestamps 10 minutes
+below the old ones under the same cluster ID. The manual forbids that `init`. Nodes of other makers were not tried.
+
+One gap in moving in was found by reading, and not tried. A node with later data is let in once the clock has passed that data. A transaction that began just before, and has
+waited for its route, would then miss it. Only the manual's advice to keep the gateways stopped prevents that.
+
+These power cuts needed no operator:
+
+| members | who stays off | served again after, s |
+|---|---|---|
+| 3, and the storage nodes too | nobody | 2 |
+| 3, and the storage nodes too | the leader | 38 |
+| 3, just after that recovery | the same member | 36 |
+| 3, a second after HEALTHY | the leader | 33 |
+| 5 as 2+2+1 | a zone of two | 36 |
+| 5, just after that recovery | the same zone | 36 |
+| 5, after one zone of two had been off for 20 s | the other zone of two, while the first returns | under 40 |
+
 ## What operators are told
 
 Two false statements were found and fixed: [gateway-list-skips-unheard-frontend](../bugs/gateway-list-skips-unheard-frontend.md) and
