@@ -93,7 +93,7 @@ These power cuts needed no operator:
 | 3, a second after HEALTHY | the leader | 33 |
 | 5 as 2+2+1 | a zone of two | 36 |
 | 5, just after that recovery | the same zone | 36 |
-| 5, after one zone of two had been off for 20 s | the other zone of two, while the first returns | under 40 |
+| 5, after one zone of two had been off for 20 s | the other zone of two, while the first returns | 34 |
 
 ## What operators are told
 
