@@ -93,6 +93,10 @@ type member struct {
 	failsOneHandover atomic.Bool
 	// mayLoad, if it is set before the start, holds up the loading of routes until it is closed.
 	mayLoad chan struct{}
+	// mayReadAll is like mayLoad, but lets short reads pass. See slowDisk.
+	mayReadAll chan struct{}
+	// opened counts how often its file of routes was opened for reading.
+	opened atomic.Int64
 	// full disks fail every write.
 	full, failedToWrite atomic.Bool
 	term                atomic.Pointer[term]
@@ -208,9 +212,13 @@ func (m *member) start() {
 	host, p := seeded.Host(m.t, m.addr)
 	host.Now = func() time.Duration { return m.clock.now() + time.Duration(m.skipped.Load()) }
 	host.BootDir = m.bootDir
-	host.FS = errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk := slowDisk{m.disk, m.mayReadAll}
+	host.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if m.mayLoad != nil && op.Kind == errorfs.OpOpen {
 			<-m.mayLoad
+		}
+		if op.Kind == errorfs.OpOpen && op.Path == "/routes" {
+			m.opened.Add(1)
 		}
 		if m.full.Load() && op.Kind == errorfs.OpFileWrite {
 			m.failedToWrite.Store(true)

@@ -123,24 +123,55 @@ func (s *Service) serveLookups(ctx context.Context) {
 
 // draftAnswers appends the answers of a batch to a buffer, and returns that.
 func (rr *routeReader) draftAnswers(batch []draft, buffer []byte) ([]byte, error) {
-	upToDate, err := rr.routes.Open(rr.ctx)
+	isEarly, err := rr.routes.AwaitReadable(rr.ctx)
+	upToDate := isEarly
+	if err == nil && !isEarly {
+		upToDate, err = rr.routes.Open(rr.ctx)
+	}
 	if err != nil {
 		return buffer, err
 	}
+	var find routeFinder
+	if isEarly {
+		find = rr.previewAll(batch)
+	}
 	rr.ranges.readRoutes(func(m *rangemap.Map) {
+		if !isEarly {
+			find = m.At
+		}
 		for i := range batch {
-			buffer = batch[i].fill(rr, m, upToDate, buffer)
+			buffer = batch[i].fill(rr, m, find, upToDate, buffer)
 		}
 	})
 	return buffer, nil
 }
 
+type routeFinder func(key []byte) (_ rangemap.Range, isKnown bool)
+
+// previewAll reads a batch's routes from the file, which must not be done under the lock.
+func (rr *routeReader) previewAll(batch []draft) routeFinder {
+	found := map[string]rangemap.Range{}
+	for _, d := range batch {
+		for key := range fastlane.Keys(d.Keys()) {
+			if route, isKnown := rr.routes.Preview(key); isKnown {
+				found[string(key)] = route
+			}
+		}
+	}
+	return func(key []byte) (rangemap.Range, bool) {
+		route, isKnown := found[string(key)]
+		return route, isKnown
+	}
+}
+
 // fill follows the rules of routeReader.Route.
-func (d *draft) fill(rr *routeReader, m *rangemap.Map, upToDate bool, buffer []byte) []byte {
+func (d *draft) fill(
+	rr *routeReader, m *rangemap.Map, find routeFinder, upToDate bool, buffer []byte,
+) []byte {
 	start := len(buffer)
 	buffer = fastlane.BeginLookupAnswer(buffer, fastlane.LookupAnswered)
 	for key := range fastlane.Keys(d.Keys()) {
-		r, isKnown := m.At(key)
+		r, isKnown := find(key)
 		if !isKnown || (!upToDate && !r.Fresh) {
 			if isKnown {
 				rr.want(r.ID)

@@ -101,6 +101,9 @@ func asRoutes(
 	r *http.Request, leader *placement.Leader, search func() ([]admin.Range, error),
 ) (found []admin.Range, err error) {
 	refusal := leader.Route(r.Context(), func(routes *placement.Routes) {
+		if !routes.AwaitMap() {
+			return
+		}
 		found, err = search()
 		for i := range found {
 			routes.Include(&found[i].Range)

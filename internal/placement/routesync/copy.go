@@ -108,6 +108,16 @@ type Head struct {
 	Versions []Version `json:",omitempty"`
 	// Leading says that the copy is a leader's, and so may have routes that no other copy has.
 	Leading bool
+
+	// These locate the pages of a file's table. Only package routesyncer reads them.
+	IndexAt     string `json:",omitempty"`
+	PageLengths []int  `json:",omitempty"`
+}
+
+// Append begins a page.
+func (h Head) Append(buffer []byte) []byte {
+	line, _ := json.Marshal(h) // Nothing in a Head can fail to encode.
+	return append(append(buffer, line...), '\n')
 }
 
 // Copy is one process's range map, with what is known of how new it is. It is not safe for
@@ -131,6 +141,9 @@ type Copy struct {
 	// map's changes came. See origin.go.
 	versions []Version
 	runs     []run
+
+	// preview is nil unless this copy is still loading its file. See preview.go.
+	preview *Copy
 }
 
 // NewCopy tracks a range map that is still empty. No other copy may ever have the same
@@ -141,13 +154,14 @@ func NewCopy(ranges *rangemap.Map, incarnation uint64) *Copy {
 
 // Coverage returns the positions that the map covers now. A leader covers all of its own.
 func (c *Copy) Coverage() Coverage {
-	if !c.leads() {
+	if !c.Leads() {
 		return c.coverage
 	}
-	return c.coverage.with(Position{c.leading, c.Map.Stamp()}, c.needed)
+	return c.coverage.with(Position{c.leading, c.ownStamp()}, c.needed)
 }
 
-func (c *Copy) leads() bool { return c.leading != leadership.Fence{} }
+// Leads says that a term has begun, and has not ended.
+func (c *Copy) Leads() bool { return c.leading != leadership.Fence{} }
 
 // setLeading begins a term, or ends one if fence is zero. The last position of an ended term stays
 // in the coverage.
@@ -176,9 +190,14 @@ func (c *Copy) ExportTo(reader Vector, buffer []byte, from Cursor, limitBytes in
 	if from.Incarnation != c.incarnation || from.Purges != c.purge.Number {
 		from.Stamp = reader.stampOf(c.incarnation)
 	}
-	redundant := c.redundantSpans(from.Stamp, reader)
-	routes, reached := c.Map.AppendRoutes(buffer, from.Stamp, len(buffer)+limitBytes, redundant...)
-	head := Head{Next: c.End(), End: c.Map.Stamp(), Purge: c.purge, Leading: c.leads()}
+	return c.export(buffer, from.Stamp, limitBytes, c.redundantSpans(from.Stamp, reader)...)
+}
+
+func (c *Copy) export(
+	buffer []byte, after rangemap.Stamp, limitBytes int, redundant ...rangemap.StampSpan,
+) ([]byte, Head) {
+	routes, reached := c.Map.AppendRoutes(buffer, after, len(buffer)+limitBytes, redundant...)
+	head := Head{Next: c.End(), End: c.Map.Stamp(), Purge: c.purge, Leading: c.Leads()}
 	head.Next.Stamp = reached
 	head.Last = reached == c.Map.Stamp()
 	if head.Last {
@@ -186,8 +205,7 @@ func (c *Copy) ExportTo(reader Vector, buffer []byte, from Cursor, limitBytes in
 		head.Needed = c.needed
 		head.Versions = c.Vector().Versions
 	}
-	line, _ := json.Marshal(head) // Nothing in a Head can fail to encode.
-	return slices.Insert(routes, len(buffer), append(line, '\n')...), head
+	return slices.Insert(routes, len(buffer), head.Append(nil)...), head
 }
 
 // Import learns a page from another member. The last page of a series raises the coverage. So the
@@ -233,14 +251,14 @@ func (c *Copy) learn(head Head, routes []byte, saved bool) error {
 	if head.Purge.Number < c.purge.Number {
 		return ErrBeforePurge
 	}
-	if head.Purge.Number > c.purge.Number && c.leads() {
+	if head.Purge.Number > c.purge.Number && c.Leads() {
 		return ErrUnloggedPurge
 	}
 	c.Apply(head.Purge)
 	// Epochs do not order health and sizes, so a follower takes those from the sources that are
 	// likely to be more recent than it is: the leader, and its own file at the start.
 	learn := c.Map.Learn
-	if !c.leads() && (head.Leading || saved) {
+	if !c.Leads() && (head.Leading || saved) {
 		learn = c.Map.LearnLatest
 	}
 	changes := rangemap.StampSpan{After: c.Map.Stamp()}

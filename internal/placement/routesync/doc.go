@@ -69,6 +69,12 @@
 // A reader sends a version vector of the other copies that it covers, and is not sent what came
 // from those (origin.go). So a restart or a change of leader moves only what the reader has missed.
 //
+// # Starting
+//
+// A file begins with a table of routes in the order of their keys (table.go). So a leader can
+// answer from it within a second, while it still builds its map (preview.go). A member that has no
+// file loads a peer's, which rule 2 allows.
+//
 // # Purges
 //
 // Since the newer route always wins, a false route with a huge epoch would win for good, and would

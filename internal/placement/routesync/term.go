@@ -23,6 +23,10 @@ type Term struct {
 	// inherited watermark that it does not cover, and the loss of a later watermark.
 	lacking []Position
 	lost    bool
+	// inherited is all of that watermark's positions.
+	inherited []Position
+	// isUpToDate says that UpToDate has returned true.
+	isUpToDate bool
 	// committed is the last watermark of this term that is known to be in the log.
 	committed Watermark
 }
@@ -33,7 +37,9 @@ func (c *Copy) Lead(fence leadership.Fence, logged Watermark, purge Purge) *Term
 	c.needed = Needed{By: fence, Positions: logged.Positions}
 	c.setLeading(fence)
 	recovered := fence.Generation != max(logged.Generation, 1)
-	return &Term{copy: c, fence: fence, lacking: logged.Positions, lost: logged.Lost || recovered}
+	t := &Term{copy: c, fence: fence, lacking: logged.Positions, lost: logged.Lost || recovered}
+	t.inherited = logged.Positions
+	return t
 }
 
 // End ends the term.
@@ -42,6 +48,9 @@ func (t *Term) End() { t.copy.setLeading(leadership.Fence{}) }
 // UpToDate says whether the map has every route that an earlier leader gave out. If it was false
 // before a route was read, that route may be given out only if it is fresh.
 func (t *Term) UpToDate() bool {
+	if t.copy.IsPreviewed() && !t.isUpToDate {
+		return false
+	}
 	if t.copy.Map.AllFresh() {
 		// Every key has been reported in this term, so nothing older matters any more.
 		t.lacking = nil
@@ -50,7 +59,8 @@ func (t *Term) UpToDate() bool {
 	if len(t.lacking) > 0 {
 		t.lacking = t.copy.coverage.Lacks(t.lacking)
 	}
-	return len(t.lacking) == 0 && !t.lost
+	t.isUpToDate = len(t.lacking) == 0 && !t.lost
+	return t.isUpToDate
 }
 
 // Lacking returns the positions that the map must still cover for the leader to be up to date.
@@ -67,7 +77,7 @@ func (t *Term) Lost() bool { return t.lost }
 // position is this leader's own.
 func (t *Term) Propose() Watermark {
 	t.UpToDate()
-	own := Position{t.fence, t.copy.Map.Stamp()}
+	own := Position{t.fence, t.copy.ownStamp()}
 	positions := append([]Position{own}, t.lacking...)
 	return Watermark{Generation: t.fence.Generation, Positions: positions, Lost: t.lost}
 }

@@ -2,21 +2,21 @@
 // routesync, whose documentation explains the protocol.
 //
 // A [Syncer] has one goroutine for each other member, which pulls that member's changes by long
-// polling (peer.go), and one that appends changes to a file (file.go). While the member leads, a
-// [Term] commits the watermarks that let routes be given out (term.go). warmup.go keeps a member
-// that is still loading its routes from holding the others up.
+// polling (peer.go), and one that appends changes to a file (save.go). While the member leads, a
+// [Term] commits the watermarks that let routes be given out (term.go). warmup.go and preview.go
+// keep a member that is still loading its routes (load.go) from holding anybody up.
 //
 // The range map and its locks belong to package placement, which lends them to the Syncer.
 package routesyncer
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/machine"
@@ -49,6 +49,8 @@ type Syncer struct {
 	client       *http.Client
 	dir          string
 	currentGroup func() Group
+	// table is that of the file, for as long as the copy is previewed.
+	table atomic.Pointer[savedTable]
 
 	// outer and inner are held as well as mu while routes change. See ExcludeReadersWith.
 	outer, inner sync.Locker
@@ -114,27 +116,10 @@ func (s *Syncer) Run(ctx context.Context) {
 		}
 	}
 	file := routeFile{fs: s.dialer.Machine.FS, dir: s.dir, clusterID: group.ClusterID}
-	began := time.Now()
-	isLarge := file.isLarge()
-	s.update(func() { s.warming = isLarge })
-	load := func(head routesync.Head, routes []byte) (err error) {
-		s.withMap(func(m *rangemap.Map) {
-			err = s.copy.LoadRoutes(head, routes)
-			s.warming = isLarge || m.Len() >= manyRanges
-		})
-		return err
-	}
-	adopt := func(head routesync.Head, built *rangemap.Map) (ok bool) {
-		s.withMap(func(*rangemap.Map) { ok = s.copy.LoadBuilt(head, built) })
-		return ok
-	}
-	file.load(newBulkLoader(load, adopt))
-	if isLarge {
-		slog.Info("loaded the saved routes", "took", time.Since(began).Round(time.Millisecond))
-	}
+	s.load(ctx, file, group)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.saveLoop(ctx, &file) })
+	tasks.Go(func() { (&saver{Syncer: s, at: file}).run(ctx) })
 	for ok := true; ok; ok = machine.Sleep(ctx, retryEvery) {
 		group := s.currentGroup()
 		s.mu.Lock()
@@ -196,10 +181,11 @@ func (s *Syncer) Members() (addrs []string, changed <-chan struct{}) {
 }
 
 // awaitSavedByMajority returns once a majority has saved a position. After majorityGrace, members
-// that are excused count as if they had.
+// that are excused count as if they had. Nobody can pull from a member that is previewed.
 func (s *Syncer) awaitSavedByMajority(ctx context.Context, at routesync.Position) error {
 	shared := s.awaitFor(ctx, majorityGrace, func() bool {
-		return s.majority(s.saved.Covers(at), func(p *peer) bool { return p.saved.Covers(at) })
+		hasSaved := func(p *peer) bool { return p.saved.Covers(at) }
+		return s.copy.IsPreviewed() || s.majority(s.saved.Covers(at), hasSaved)
 	})
 	if shared {
 		return nil

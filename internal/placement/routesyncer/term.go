@@ -32,6 +32,8 @@ type Term struct {
 	syncer *Syncer
 	// opened is closed once the leader is up to date, or has given up waiting for that.
 	opened chan struct{}
+	// previewed is closed once lookups may be answered from the file. See preview.go.
+	previewed chan struct{}
 	// gathered is closed once no more routes are expected soon. See AwaitRoutes.
 	gathered chan struct{}
 	// These spare lookups the lock. Within a term, a map that is up to date stays so, and so does a
@@ -57,6 +59,8 @@ type Term struct {
 	core *routesync.Term
 	// proposedAt is since when a watermark has been on its way to the log, or zero.
 	proposedAt time.Time
+	// isPreviewing says that previewed is closed.
+	isPreviewing bool
 }
 
 // Lead begins a term, given the log's last watermark and purge. The caller must Run it.
@@ -64,6 +68,7 @@ func (s *Syncer) Lead(fence leadership.Fence, logged routesync.Watermark, p rout
 	t := &Term{
 		syncer: s, opened: make(chan struct{}), gathered: make(chan struct{}),
 		allowedMore: make(chan struct{}), wantedMore: make(chan struct{}, 1),
+		previewed: make(chan struct{}),
 	}
 	s.withMap(func(*rangemap.Map) {
 		t.core = s.copy.Lead(fence, logged, p)

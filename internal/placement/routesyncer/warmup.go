@@ -127,24 +127,39 @@ func (t *Term) IsCold() bool {
 }
 
 // isCold needs the lock. After a recovery no member is up to date, so another is better only while
-// this one loads its file.
+// this one loads its file. Once this one has begun to answer from its file, any other lacks those
+// answers' watermark.
 func (t *Term) isCold() bool {
 	isLoading := t.syncer.group.ClusterID == 0
-	return len(t.core.Lacking()) > 0 && (isLoading || !t.core.Lost())
+	isFromFile := t.isPreviewing && isLoading
+	return len(t.core.Lacking()) > 0 && !isFromFile && (isLoading || !t.core.Lost())
 }
 
 // BetterLeader returns the address of a voter that has many routes which this leader lacks, or "".
+// If there is none, this leader answers from its file, if it can.
 func (t *Term) BetterLeader(ctx context.Context) string {
+	addr := t.askWhoCovers(ctx)
+	if addr == "" {
+		t.previewIfPossible()
+	}
+	return addr
+}
+
+func (t *Term) askWhoCovers(ctx context.Context) string {
 	s := t.syncer
 	var lacking []routesync.Position
+	patience := pullTimeout
 	settled := func() bool {
+		if t.core.MayPreview() {
+			patience = digestGrace // A silent member must not hold the preview up for long.
+		}
 		lacking = t.core.Lacking()
 		return !t.isCold()
 	}
 	if s.awaitFor(ctx, handoverGrace, settled) {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	body, _ := json.Marshal(lacking) // Nothing in a Position can fail to encode.
 	group := s.currentGroup()

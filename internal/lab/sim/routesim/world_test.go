@@ -32,6 +32,12 @@ type member struct {
 	// saved is the file's cursor. It is zero when the file must be written afresh.
 	saved routesync.Cursor
 	full  bool
+
+	// These are for a world that hasTables. table is nil unless the member is loading its file, of
+	// whose pages it has so many. draft is nil unless it is writing a new one.
+	table, draft [][]byte
+	loaded       int
+	writer       *routesync.TableWriter
 }
 
 // lookup is a route that has been read, and waits for its watermark.
@@ -61,6 +67,8 @@ type world struct {
 	failure error
 	// whileLying, if it is set, is called now and then while a false route spreads.
 	whileLying func()
+	// hasTables turns on what preview_test.go describes.
+	hasTables bool
 }
 
 func newWorld(seed uint64, reached map[string]int) *world {
@@ -155,9 +163,11 @@ func (w *world) restart(m *member) {
 		learned: map[*member]routesync.Cursor{}, arriving: map[*member][]byte{},
 	}
 	m.copy.Map.PutNode(rangemap.NodeRecord{ID: 1}, 0)
-	for _, page := range m.file {
-		if _, err := m.copy.Load(page); err != nil {
-			w.fail("a member cannot read its own file: %w", err)
+	if !w.hasTables || !w.startPreview(m) {
+		for _, page := range m.file {
+			if _, err := m.copy.Load(page); err != nil {
+				w.fail("a member cannot read its own file: %w", err)
+			}
 		}
 	}
 	if m == w.leader {
@@ -209,6 +219,9 @@ func (w *world) report(r rangemap.Range) {
 
 // pull either asks for a page or receives it, so that anything can happen in between.
 func (w *world) pull(m, from *member) {
+	if m.table != nil || from.table != nil {
+		return
+	}
 	page := m.arriving[from]
 	if page == nil {
 		m.arriving[from], _ = from.copy.ExportTo(m.copy.Vector(), nil, m.learned[from], pageBytes)
@@ -229,14 +242,23 @@ func (w *world) pull(m, from *member) {
 }
 
 func (w *world) catchUp(m *member) {
+	w.finishLoading(m, w.leader)
 	for m.learned[w.leader] != w.leader.copy.End() && w.failure == nil {
 		w.pull(m, w.leader)
 	}
 }
 
 func (w *world) save(m *member) {
-	if m.full {
+	switch {
+	case m.table != nil:
+		w.loadSome(m)
+		return
+	case m.full:
 		m.saved = routesync.Cursor{}
+		m.writer = nil
+		return
+	case w.hasTables:
+		w.saveWithTable(m)
 		return
 	}
 	if m.saved == (routesync.Cursor{}) {
@@ -252,8 +274,12 @@ func (w *world) save(m *member) {
 	}
 }
 
-// lookUp does what placement's Leader.Route does, by key or by ID.
+// lookUp does what placement's routeReader.Route does, by key or by ID.
 func (w *world) lookUp() {
+	if w.leader.term.MayPreview() {
+		w.preview()
+		return
+	}
 	ranges := w.leader.copy.Map
 	upToDate := w.leader.term.UpToDate()
 	route, found := ranges.At([]byte{pick(w, []byte(keys))})
