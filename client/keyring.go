@@ -1,11 +1,12 @@
 package client
 
 // A relay's answer has a tag from each member that had a part in it, under that member's own key
-// (package proof). The keys come with the members' answers to the polls for revocations. The thief
+// (package proof). The keys come with the members' lists of revocations. The thief
 // of a member's certificate knows that member's key, and can send any other bytes in its place. So
 // a key counts only while its giver is in good standing.
 
 import (
+	"cmp"
 	"crypto/x509"
 	"slices"
 	"time"
@@ -74,7 +75,7 @@ func (k *keyring) take(
 		k.givers = slices.Delete(k.givers, 0, 1)
 	}
 	k.givers = append(k.givers, g)
-	k.groupSize = len(answer.Members)
+	k.groupSize = cmp.Or(len(answer.Members), k.groupSize)
 	g.cluster = answer.Cluster
 	if len(keys) > 0 {
 		g.keys = keys

@@ -1,7 +1,7 @@
 package client
 
-// A gateway that cannot reach a member directly must get that member's key through a relay's
-// tunnel, which leads to a member of the relay's choice. So it tries several tunnels. It does that
+// A gateway that cannot reach a member directly must get that member's key through a relay. One
+// application brings all keys, but with servers of release 0.2.0 it takes several tunnels. It asks
 // once when it starts, so that a failover finds it ready, and again when an answer needs a key that
 // it lacks. Such an answer is dropped meanwhile, and its batch is asked for elsewhere.
 
@@ -79,15 +79,14 @@ func (c *Client) seekKeyFor(
 	}()
 }
 
-// searchThrough polls through a relay until isDone, which is called with the lock held. It gives up
-// at the first failure, since the relay may be a thief that lets every tunnel time out.
+// searchThrough asks the members through a relay until isDone, which is called with the lock held.
 func (c *Client) searchThrough(relay string, isDone func() bool) {
-	for tunnels := range maxSearchTunnels {
+	c.mu.Lock()
+	tunnels := min(tunnelsPerMember*max(c.keys.groupSize, 1), maxSearchTunnels)
+	c.mu.Unlock()
+	c.watcher.SearchThrough(c.life, relay, tunnels, func() bool {
 		c.mu.Lock()
-		isOver := isDone() || tunnels >= tunnelsPerMember*max(c.keys.groupSize, 1)
-		c.mu.Unlock()
-		if isOver || c.watcher.PollThrough(c.life, relay) != nil {
-			return
-		}
-	}
+		defer c.mu.Unlock()
+		return isDone()
+	})
 }

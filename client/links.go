@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/contact"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/revoked"
@@ -43,6 +44,8 @@ type links struct {
 	changed  chan struct{}
 	verifier verifier
 	keys     *keyring
+	// wallet is the Client's.
+	wallet *contact.Wallet
 	// now is the time of the call to Gateway.Tick that is in progress.
 	now time.Duration
 
@@ -71,6 +74,7 @@ func (l *links) Connect(f *gateway.Frontend) {
 func (l *links) Disconnect(f *gateway.Frontend) {
 	linkOf(f).Close()
 	f.Session = nil
+	l.noteSession(f.Addr, nil)
 	i := slices.Index(l.frontends, f)
 	l.frontends = slices.Delete(l.frontends, i, i+1)
 	l.announceChange()
@@ -180,10 +184,13 @@ func (l *links) parseRoster(localHost string, body []byte) []gateway.Listing {
 func (c *Client) start(ownZone zone.Name) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.links = links{life: c.life, caller: &c.caller, keys: &c.keys}
+	c.links = links{life: c.life, caller: &c.caller, keys: &c.keys, wallet: c.wallet}
 	c.links.verifier = newVerifier()
 	if c.tls != nil {
 		c.watchRevocations()
+	}
+	if c.wallet != nil {
+		c.wallet.Start()
 	}
 	c.gateway = gateway.New[request](gateway.Config{
 		Network:    &c.links,
@@ -220,6 +227,7 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		return
 	}
 	now := c.now()
+	c.links.noteSession(link.Addr, link.Session())
 	c.links.announceChange()
 	if errors.Is(err, fastlane.ErrRefused) {
 		c.links.turnedAway = fmt.Errorf("%s: %w", link.Addr, err)
@@ -292,6 +300,9 @@ func (c *Client) review() {
 			linkOf(f).Review()
 		}
 		c.links.reviewAdmitted(c.now())
+		if c.wallet != nil && c.wallet.Review(gateway.ReviewEvery) {
+			c.links.wakeAll()
+		}
 		c.gateway.Review(c.now())
 		if c.gateway.IsStalled() {
 			c.sharing.inTouchAt = c.now()

@@ -35,6 +35,9 @@ func (c *Client) watchRevocations() {
 		Relays:    c.relaysInUse,
 		DialGap:   func() time.Duration { return c.fleet().ConnectSpread() },
 	}
+	if c.wallet != nil {
+		home.Applicant = c.wallet
+	}
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
 
@@ -127,6 +130,13 @@ const accusedPause = 50 * time.Millisecond
 func (c *Client) admit(ctx context.Context, link *fastlane.Link, s *fastlane.CallerSession) error {
 	c.mu.Lock()
 	c.links.announceChange()
+	c.mu.Unlock()
+	if s.MustProve {
+		if err := c.awaitKey(ctx, link.Addr); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
 	if err := c.watcher.CheckSecond(); errors.Is(err, revoked.ErrNoSecond) {
 		c.noteFailure(link.Addr, err) // Dial may give up before this call does.
 	}

@@ -167,11 +167,17 @@ func (c *Client) lineTo(addr string) revoked.Line {
 		c.links.changed = make(chan struct{})
 	}
 	line := revoked.Line{Changed: c.links.changed}
+	var isSpeaking, isExpected bool
+	if c.wallet != nil {
+		isSpeaking, isExpected = c.wallet.Standing(addr)
+	}
 	link := c.links.linkTo(addr)
 	if link == nil {
+		line.IsExpected = isExpected
 		return line
 	}
 	session := link.Opened()
+	line.IsSpeaking = isSpeaking
 	line.IsWanted = true
 	line.HasFailed = link.Failed()
 	line.IsOpen = session != nil

@@ -38,6 +38,10 @@ var (
 
 var le = binary.LittleEndian
 
+// goodCards have had their signatures checked, by any client of this process. A frontend sends the
+// same card with each admission.
+var goodCards statement.Memo[statement.Digest, struct{}]
+
 // Verifier takes a chain in DER. It returns the first certificate, if a TLS handshake would accept
 // that chain now.
 type Verifier func(chain [][]byte) (*x509.Certificate, error)
@@ -60,8 +64,15 @@ func unwrap(
 		return nil, nil, fmt.Errorf("%q has the role %v, and not one of %v",
 			signer.Subject.CommonName, role, roles)
 	}
+	digest := statement.DigestOf(encoded)
+	if _, isKnown := goodCards.Get(digest); isKnown {
+		return signer, said, nil
+	}
 	if err := signed.Check(signer); err != nil {
 		return nil, nil, err
+	}
+	if label == cardLabel {
+		goodCards.Put(digest, struct{}{})
 	}
 	return signer, said, nil
 }

@@ -9,8 +9,16 @@ import (
 	"slices"
 )
 
-// Magic opens a connection for applications.
-const Magic = "MRAP"
+const (
+	// Magic opens a connection for applications.
+	Magic = "MRAP"
+	// Hint is offered as an application protocol (ALPN) by a gateway, and is never chosen. It asks
+	// for QueuedAlert.
+	Hint = "meridian-applicant"
+	// QueuedAlert tells a caller that its handshake has to wait, and so that the server is not
+	// frozen. It is the TLS warning user_canceled, which crypto/tls passes over.
+	QueuedAlert = "\x15\x03\x03\x00\x02\x01\x5a"
+)
 
 // Kind says what a message is.
 type Kind uint8

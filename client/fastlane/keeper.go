@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -193,12 +194,20 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 		return
 	}
 	s := l.Session()
+	if s == nil && k.ticket == nil && k.ticketErr == nil {
+		return // The ticket is on its way, and will wake the link.
+	}
 	if s != nil && s.probedAt.Load() != nil {
 		s.probe()
 	}
 	if k.ticket != nil {
 		isAside := k.tries == firstTryAside || k.tries%asideEvery == firstTryConnect
-		go l.sendOpens(k.ticket, k.tries, isAside)
+		// A goroutine can wait for long in a busy process, and the try would then fail unsent.
+		if _, err := netip.ParseAddrPort(l.Addr); err == nil && !isAside {
+			l.sendOpens(k.ticket, k.tries, false)
+		} else {
+			go l.sendOpens(k.ticket, k.tries, isAside)
+		}
 		k.areOpensInVain = k.areOpensInVain || k.tries >= firstTryConnect
 	} else if s == nil && k.ticketErr != nil && !errors.Is(k.ticketErr, ErrNoTicket) {
 		l.publish(nil, k.ticketErr)

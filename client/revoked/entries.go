@@ -39,9 +39,10 @@ func IsMember(cert *x509.Certificate) bool {
 type entries struct{ issued, serial, holder string }
 
 func entriesOf(cert *x509.Certificate) entries {
+	serial := SerialEntry(cert.SerialNumber, "")
 	return entries{
-		issued: SerialEntry(cert.SerialNumber, IssuerTag(cert.RawIssuer)),
-		serial: SerialEntry(cert.SerialNumber, ""),
+		issued: serial + "@" + IssuerTag(cert.RawIssuer),
+		serial: serial,
 		holder: strings.Join(cert.Subject.OrganizationalUnit, ",") + "/" + cert.Subject.CommonName,
 	}
 }

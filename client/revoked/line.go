@@ -21,6 +21,8 @@ type Carrier interface {
 type Line struct {
 	// IsWanted says that the process has such a session, or is trying to open one.
 	IsWanted bool
+	// IsExpected says that it has none yet, but is getting the ticket for one.
+	IsExpected bool
 	// HasFailed says that the last try has failed, and IsOpen that the present one has not.
 	HasFailed, IsOpen bool
 	// IsSpeaking says that the session is open, and has no connection. See applicant.go.
@@ -55,6 +57,7 @@ func (w *Watcher) carrierTo(addr string, own Carrier, isOwnOpen bool) (Carrier, 
 			return line.Carrier, nil
 		case line.IsOpen || isOwnOpen:
 			return own, nil
+		case line.IsExpected && !isOverdue: // Its first roster will probably make it wanted.
 		case !line.IsWanted && (isOverdue || !w.hearsEnoughDirectly()):
 			return own, nil
 		case isOverdue:
@@ -62,9 +65,13 @@ func (w *Watcher) carrierTo(addr string, own Carrier, isOwnOpen bool) (Carrier, 
 		case line.HasFailed || !line.IsWanted:
 			w.stopAwaiting(addr)
 		}
+		var lookAgain <-chan time.Time
+		if !line.IsWanted {
+			lookAgain = time.After(retryPause) // The other members may have fallen silent.
+		}
 		select {
 		case <-line.Changed:
-		case <-time.After(retryPause): // The other members may have fallen silent.
+		case <-lookAgain:
 		case <-patience.C:
 			isOverdue = true
 		case <-w.life.Done():

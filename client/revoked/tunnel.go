@@ -43,6 +43,9 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 func (w *Watcher) SearchThrough(
 	ctx context.Context, relay string, tunnels int, isDone func() bool,
 ) {
+	if applicant := w.screen.home.Applicant; applicant != nil {
+		applicant.Settle(ctx, isDone)
+	}
 	if isDone() {
 		return
 	}

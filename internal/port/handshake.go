@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
@@ -90,6 +91,9 @@ func (c *handshakeConn) begin(hints []string) error {
 	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
 	deadline := c.claim.deadline
 	c.claim.deadline = deadline.Add(-timeToFinish)
+	if slices.Contains(hints, admission.Hint) && (c.turns.areTaken() || c.intake.isSlow()) {
+		_, _ = io.WriteString(c.accountedConn, admission.QueuedAlert) // The caller may have left.
+	}
 	var err error
 	if !c.claim.isMember && !slices.Contains(hints, staffHint) {
 		err = c.intake.enter(c.claim.deadline)

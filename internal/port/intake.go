@@ -76,9 +76,11 @@ func (i *intake) issue(count int) {
 	}
 }
 
+func (i *intake) isSlow() bool { return i != nil && !i.isOpen.Load() }
+
 // enter waits for a token.
 func (i *intake) enter(deadline time.Time) error {
-	if i == nil || i.isOpen.Load() {
+	if !i.isSlow() {
 		return nil
 	}
 	select {

@@ -1,24 +1,17 @@
 package trust
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/client/statement"
 )
 
-// maxGoodChains take about 4 MiB. A fleet with more certificates than that only loses the saving.
-const maxGoodChains = 1024
-
 // goodChains remembers the chains that one set of authorities has accepted. A fleet often shares a
-// few certificates, and each check takes about 0.1 ms. It is safe for concurrent use.
+// few certificates.
 type goodChains struct {
-	mu       sync.Mutex
-	byDigest map[[sha256.Size]byte]goodChain
+	statement.Memo[statement.Digest, goodChain]
 }
 
 type goodChain struct {
@@ -28,11 +21,8 @@ type goodChain struct {
 
 // verify returns the first certificate of a client's chain, which is in DER.
 func (g *goodChains) verify(encoded [][]byte, authorities *x509.CertPool) (goodChain, error) {
-	digest := sha256.Sum256(slices.Concat(encoded...))
-	g.mu.Lock()
-	known := g.byDigest[digest]
-	g.mu.Unlock()
-	if time.Now().Before(known.expiresAt) {
+	digest := statement.DigestOf(encoded...)
+	if known, _ := g.Get(digest); time.Now().Before(known.expiresAt) {
 		return known, nil
 	}
 	chain, err := statement.ParseChain(encoded)
@@ -44,12 +34,7 @@ func (g *goodChains) verify(encoded [][]byte, authorities *x509.CertPool) (goodC
 		return goodChain{}, err
 	}
 	good := goodChain{leaf: chain[0], expiresAt: ExpiryOf(verified).At}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.byDigest == nil || len(g.byDigest) == maxGoodChains {
-		g.byDigest = map[[sha256.Size]byte]goodChain{}
-	}
-	g.byDigest[digest] = good
+	g.Put(digest, good)
 	return good, nil
 }
 
