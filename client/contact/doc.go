@@ -14,7 +14,8 @@
 // Nothing here decides whether a frontend is believed. Each member's answer goes to package
 // revoked, as the answer to a poll would. Afterwards the member names the version of that answer in
 // each Opened and RosterPage, which is sealed and answers a fresh request. Such a datagram counts
-// as the same answer again (words.go), and another version makes the gateway apply anew.
+// as the same answer again (words.go), and another version makes the gateway apply anew, unless a
+// Notice has brought the difference.
 //
 // A saved answer (saved.go) is never passed on until its member has named its version in that way.
 // So an old or copied file can give no word that the member would not give now.

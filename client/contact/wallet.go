@@ -72,6 +72,8 @@ type entry struct {
 	chain [][]byte
 	// contents is from the last admission under that chain, but has the held ticket.
 	contents Contents
+	// additions counts the Notices that have changed the contents since.
+	additions int
 	// The application for the contents left at appliedAt, and was answered at admittedAt.
 	appliedAt, admittedAt time.Time
 	renewAt, endsAt       time.Time
@@ -320,6 +322,7 @@ func (w *Wallet) keep(a *application, o opened) error {
 	}
 	e.chain = o.chain
 	e.contents = o.contents
+	e.additions = 0
 	e.contents.Endorsement = nil
 	e.appliedAt = a.sentAt
 	e.admittedAt = time.Now()

@@ -15,6 +15,9 @@ import (
 	"github.com/ledgerline/meridian/client/revoked"
 )
 
+// maxAdditions bounds what a thief's Notices can make an entry keep, at about 300 KB.
+const maxAdditions = 256
+
 var errNoSession = errors.New("the session with that address has ended")
 
 // said is what a frontend has lately said in the sessions of its ticket.
@@ -52,9 +55,33 @@ func (w *Wallet) Heard(addr string, t *fastlane.HeldTicket, version uint64, aske
 	w.followVersion(addr, e)
 }
 
+// Added brings a member's answer up to date from a Notice, which spares an application. A Notice
+// answers no request, so it makes that answer no fresher.
+func (w *Wallet) Added(addr string, t *fastlane.HeldTicket, notice fastlane.NoticeBody) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	e := w.entries[addr]
+	isOwn := e != nil && e.held != nil && e.held.Certificate.Equal(t.Certificate)
+	if !isOwn || !revoked.IsMember(t.Certificate) || e.additions >= maxAdditions {
+		return
+	}
+	if e.contents.Revocations != notice.Since {
+		return // It has missed a version, and will apply.
+	}
+	e.additions++
+	e.contents.Revocations = notice.Revocations
+	e.contents.Revoked = slices.Concat(e.contents.Revoked, notice.Added)
+	answer := revoked.Answer{Cluster: e.contents.Cluster, Revoked: notice.Added}
+	word := revoked.Word{Answer: answer, Member: t.Certificate, AskedAt: e.appliedAt}
+	go w.config.Overhear(revoked.Hearsay{Word: word, Contact: addr, IsDirect: true})
+}
+
 // followVersion applies anew if a member has named another version since the last application
 // left. One that has just started names zero, and has nothing to say yet. The lock must be held.
 func (w *Wallet) followVersion(addr string, e *entry) {
+	if n := w.needs[addr]; n != nil && n.wantsMembers && e.version == e.contents.Revocations {
+		w.settle(n, nil) // A RosterPage had overtaken the Notice, or lagged behind it.
+	}
 	isNews := e.version != 0 && e.version != e.contents.Revocations && e.heardAt.After(e.appliedAt)
 	if isNews && revoked.IsMember(e.held.Certificate) {
 		// The pause keeps a thief's versions from using up the others' processors.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -173,6 +174,17 @@ func TestARosterThatChangesBetweenPagesKeepsItsMembers(t *testing.T) {
 	}
 }
 
+func TestANoticeHasAllAddedEntriesOrNone(t *testing.T) {
+	for count, want := range map[int]int{1: 1, 19: 19, 20: 0} {
+		added := slices.Repeat([]string{strings.Repeat("e", 60)}, count)
+		body := NoticeBody{Revocations: 2, Since: 1, Added: added}.Append(nil)
+		notice, ok := Frame{Body: body}.Notice()
+		if !ok || len(notice.Added) != want || len(body) > MaxDatagramBody {
+			t.Errorf("of %d entries, %d come in %d bytes", count, len(notice.Added), len(body))
+		}
+	}
+}
+
 func FuzzOpenings(f *testing.F) {
 	// Everyone knows the plain issuer's key, so its blobs may have any content.
 	plain := NewOpening(PlainTicket(), 0)
@@ -206,9 +218,11 @@ func FuzzOpenings(f *testing.F) {
 func FuzzPagesAndNotices(f *testing.F) {
 	f.Add(Paginate(manyFrontends(60))[0].Append(nil))
 	f.Add(NoticeBody{Revocations: 3, IsStopping: true}.Append(nil))
+	f.Add(NoticeBody{Revocations: 3, Since: 2, Added: []string{"relay/a", "serial/1f"}}.Append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if notice, ok := (Frame{Body: body}).Notice(); ok {
-			if again, _ := (Frame{Body: notice.Append(nil)}).Notice(); again != notice {
+		if notice, ok := (Frame{Body: body}).Notice(); ok && len(body) <= MaxDatagramBody {
+			again, _ := Frame{Body: notice.Append(nil)}.Notice()
+			if !reflect.DeepEqual(again, notice) {
 				t.Errorf("%+v became %+v", notice, again)
 			}
 		}

@@ -119,21 +119,43 @@ type NoticeBody struct {
 	Revocations uint64
 	// IsStopping says that the frontend is about to end, with all its sessions.
 	IsStopping bool
+	// Added, unless it is empty, is the entries by which that version differs from the version
+	// Since, and it differs in nothing else. Without them a whole fleet would fetch the list.
+	Since uint64
+	Added []string
 }
 
-// Append encodes the body.
+// Append encodes the body. It leaves out Added unless all of that fits into a datagram.
 func (n NoticeBody) Append(b []byte) []byte {
 	var flags byte
 	if n.IsStopping {
 		flags = 1
 	}
-	return append(le.AppendUint64(b, n.Revocations), flags)
+	b = append(le.AppendUint64(b, n.Revocations), flags)
+	more := le.AppendUint64(nil, n.Since)
+	for _, entry := range n.Added {
+		more = AppendKey(more, []byte(entry))
+	}
+	if len(n.Added) == 0 || noticeSize+len(more) > MaxDatagramBody {
+		return b
+	}
+	return append(b, more...)
 }
 
-// Notice reads the body of a Notice. Further flags and bytes are passed over.
+// Notice reads the body of a Notice. Unknown flags are passed over.
 func (f Frame) Notice() (NoticeBody, bool) {
 	if len(f.Body) < noticeSize {
 		return NoticeBody{}, false
 	}
-	return NoticeBody{Revocations: le.Uint64(f.Body), IsStopping: f.Body[8]&1 != 0}, true
+	n := NoticeBody{Revocations: le.Uint64(f.Body), IsStopping: f.Body[8]&1 != 0}
+	more := f.Body[noticeSize:]
+	if len(more) <= 8 {
+		return n, true
+	}
+	n.Since = le.Uint64(more)
+	in := RouteReader{Rest: more[8:]}
+	for len(in.Rest) > 0 {
+		n.Added = append(n.Added, string(in.Bytes()))
+	}
+	return n, !in.HasFailed
 }

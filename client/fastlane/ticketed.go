@@ -38,8 +38,8 @@ type HeldTicket struct {
 	Certificate *x509.Certificate
 }
 
-// Tickets gives the links of a gateway theirs. No method may block. Only Heard is called from
-// Link.Take, and so under the gateway's lock.
+// Tickets gives the links of a gateway theirs. No method may block. Only Heard and Added are called
+// from Link.Take, and so under the gateway's lock.
 type Tickets interface {
 	// For returns the ticket for an address. It returns neither that nor an error if one is on its
 	// way, and the link then waits. With ErrNoTicket the link connects, and any other error is
@@ -53,6 +53,8 @@ type Tickets interface {
 	// Heard takes the version of a frontend's revocations. The frontend has sealed it after
 	// askedAt, which is zero for a Notice.
 	Heard(addr string, ticket *HeldTicket, revocations uint64, askedAt time.Time)
+	// Added is called before Heard, for a Notice that has added entries.
+	Added(addr string, ticket *HeldTicket, notice NoticeBody)
 }
 
 // PlainTickets are those of a gateway without TLS, which needs no first contact.
@@ -71,6 +73,9 @@ func (PlainTickets) Refused(string, *HeldTicket) {}
 
 // Heard does nothing, since nothing can be revoked.
 func (PlainTickets) Heard(string, *HeldTicket, uint64, time.Time) {}
+
+// Added does nothing either.
+func (PlainTickets) Added(string, *HeldTicket, NoticeBody) {}
 
 // opening is an Open that may still be answered.
 type opening struct {
@@ -179,6 +184,9 @@ func (s *CallerSession) takeNotice(f Frame) {
 		return
 	}
 	s.notices = f.Serial
+	if len(notice.Added) > 0 {
+		s.link.caller.Tickets.Added(s.link.Addr, s.ticket, notice)
+	}
 	s.link.caller.Tickets.Heard(s.link.Addr, s.ticket, notice.Revocations, time.Time{})
 	if notice.IsStopping {
 		s.endFor(errStopping)

@@ -79,7 +79,7 @@ func ticketExample(t *testing.T) ticketVector {
 	page.Revocations = 9
 	page.Gateways = 2500
 	checkIn := CheckInBody{Hold: vectorLast}.Append(nil)
-	notice := NoticeBody{Revocations: 10, IsStopping: true}.Append(nil)
+	notice := NoticeBody{Revocations: 10, Since: 9, Added: []string{"relay/r1"}}.Append(nil)
 	add("CheckIn", gateway, v.SessionKeys[:16], Frame{Kind: CheckIn, Serial: 1, Body: checkIn})
 	add("RosterPage", frontend, v.SessionKeys[16:32],
 		Frame{Kind: RosterPage, Serial: 1, Body: page.Append(nil)})

@@ -10,10 +10,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ledgerline/meridian/client/contact"
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 var errCatchingUp = errors.New("this member is still catching up")
@@ -22,30 +24,57 @@ var errCatchingUp = errors.New("this member is still catching up")
 // one, asks for an endorsement.
 type Word func(ctx context.Context, public []byte, nonce string) (contact.Contents, error)
 
-// versionOf is zero while a member can give no word. It leaves out a secret that is being retired,
+// Tell takes a new version, and its new entries if it differs from the last in nothing else.
+type Tell func(version uint64, added []string)
+
+// revision is a version, with what it stands for: a list of revocations, and all else.
+type revision struct {
+	version uint64
+	list    []trust.Revocation
+	rest    string
+}
+
+// revisionOf is zero while a member can give no word. It leaves out a secret that is being retired,
 // since a gateway loses nothing by keeping that key.
-func (l *List) versionOf(self Member) uint64 {
+func (l *List) revisionOf(self Member) revision {
 	state := self.State()
 	secrets := self.Secrets()
 	if state.Cluster == 0 || len(secrets) == 0 {
-		return 0
+		return revision{}
 	}
-	digest := sha256.New()
 	latest := secrets[len(secrets)-1].Certificate
-	fmt.Fprintf(digest, "%d %d %q %q",
-		state.Cluster, state.Generation, latest.Signature, l.identity.Revoked())
-	return max(binary.LittleEndian.Uint64(digest.Sum(nil)), 1)
+	e := revision{list: l.identity.Revoked()}
+	e.rest = fmt.Sprintf("%d %d %q", state.Cluster, state.Generation, latest.Signature)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %q", e.rest, e.list))
+	e.version = max(binary.LittleEndian.Uint64(digest[:]), 1)
+	return e
 }
 
-// announceTo calls tell now and at each change. It returns what was told last.
-func (l *List) announceTo(tell func(version uint64), version func() uint64) *atomic.Uint64 {
+// addedTo returns nil if more than the list has changed. Lists are sorted, and only grow.
+func (e revision) addedTo(before revision) (added []string) {
+	if e.rest != before.rest {
+		return nil
+	}
+	for _, entry := range e.list {
+		if _, isOld := slices.BinarySearch(before.list, entry); !isOld {
+			added = append(added, string(entry))
+		}
+	}
+	return added
+}
+
+// announceTo calls tell now and at each change. It returns the version that was told last.
+func (l *List) announceTo(tell Tell, current func() revision) *atomic.Uint64 {
 	told := new(atomic.Uint64)
+	var before revision
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.announce = func() {
-		if now := version(); told.Swap(now) != now {
-			tell(now)
+		now := current()
+		if told.Swap(now.version) != now.version {
+			tell(now.version, now.addedTo(before))
 		}
+		before = now
 	}
 	l.announce()
 	return told
@@ -60,8 +89,8 @@ func (l *List) announceVersion() {
 }
 
 // MembersWord follows Handle. It gives the frontend each new version through tell.
-func (l *List) MembersWord(self Member, tell func(version uint64)) Word {
-	told := l.announceTo(tell, func() uint64 { return l.versionOf(self) })
+func (l *List) MembersWord(self Member, tell Tell) Word {
+	told := l.announceTo(tell, func() revision { return l.revisionOf(self) })
 	return func(ctx context.Context, public []byte, nonce string) (contact.Contents, error) {
 		endorsement := l.endorsers.fetch(ctx, nonce)
 		// The version is read first. If the rest is newer, the gateway only applies once more.
@@ -81,8 +110,9 @@ func (l *List) MembersWord(self Member, tell func(version uint64)) Word {
 
 // RelaysWord is MembersWord for a relay. Its version is one more than the length of its list, and
 // is only a hint.
-func (l *List) RelaysWord(tell func(version uint64)) Word {
-	told := l.announceTo(tell, func() uint64 { return uint64(l.obeyed.Load()) + 1 })
+func (l *List) RelaysWord(tell Tell) Word {
+	current := func() revision { return revision{version: uint64(l.obeyed.Load()) + 1} }
+	told := l.announceTo(tell, current)
 	return func(context.Context, []byte, string) (contact.Contents, error) {
 		answer := revoked.Answer{Cluster: l.cluster()}
 		return contact.Contents{Answer: answer, Revocations: told.Load()}, nil

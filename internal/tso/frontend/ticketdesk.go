@@ -212,7 +212,7 @@ func (d *ticketDesk) checkIn(l *letter) {
 	}
 	fe.expectCheck(s, now)
 	page := fe.roster.page(place)
-	page.Revocations = d.tickets.revocations.Load()
+	page.Revocations = d.tickets.notices.version.Load()
 	page.Gateways = uint32(fe.fleet.Load())
 	f := fastlane.Frame{Kind: fastlane.RosterPage, Serial: l.serial}
 	f.Body = page.Append(d.packet.Body())
@@ -228,8 +228,8 @@ func (t *tickets) keepHouse(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			t.sweep()
-		case <-t.revised:
-			t.notify(false)
+		case <-t.notices.isDue:
+			t.frontend.notify(false)
 		case <-ctx.Done():
 			return
 		}

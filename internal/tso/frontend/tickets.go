@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,16 +37,10 @@ type tickets struct {
 	desk     *ticketDesk
 	issuer   atomic.Pointer[issuer]
 	// isOpen is true from Serve until Dismiss.
-	isOpen atomic.Bool
-	// revocations is the version of the list, and revised says that it has changed.
-	revocations atomic.Uint64
-	revised     chan struct{}
+	isOpen  atomic.Bool
+	notices notices
 	// called is the address to which the present Open was sent. Only the desk uses it.
 	called udp.Source
-
-	// noticing guards notices, the serial of the last Notice.
-	noticing sync.Mutex
-	notices  uint64
 }
 
 // issuer is the key for tickets, with what it was derived from. The secret is nil without TLS.
@@ -58,7 +51,8 @@ type issuer struct {
 }
 
 func newTickets(fe *Frontend) *tickets {
-	t := &tickets{frontend: fe, revised: make(chan struct{}, 1)}
+	t := &tickets{frontend: fe}
+	t.notices.isDue = make(chan struct{}, 1)
 	sessions := int(min(maxTicketSessions, machine.MemoryBytes()/4/ticketSessionBytes))
 	limits := ticketed.Limits{Sessions: sessions, Pending: min(maxPending, sessions/8)}
 	t.door = ticketed.NewDoor(t, limits)
@@ -143,7 +137,8 @@ func (t *tickets) offer(cluster uint64) fastlane.Terms {
 	if fe.serveFeed != nil {
 		features |= fastlane.FeatureFeed
 	}
-	return fastlane.Terms{Cluster: cluster, Features: features, Revocations: t.revocations.Load()}
+	version := t.notices.version.Load()
+	return fastlane.Terms{Cluster: cluster, Features: features, Revocations: version}
 }
 
 // Add implements ticketed.Host.
@@ -194,40 +189,4 @@ func (t *tickets) Refuses(holder fastlane.Holder) bool {
 func (t *tickets) sweep() {
 	fe := t.frontend
 	t.door.Sweep(fe.config.Machine.Now(), idleTime+gateway.Fleet(fe.fleet.Load()).CheckGap())
-}
-
-// SetRevocations takes the version of this process's list of revocations. Gateways without a
-// connection are told when it changes, but not of the first since the start. It never waits.
-func (fe *Frontend) SetRevocations(version uint64) {
-	before := fe.tickets.revocations.Swap(version)
-	if before == version || before == 0 {
-		return
-	}
-	select {
-	case fe.tickets.revised <- struct{}{}:
-	default: // The Notices that are about to leave will have this version.
-	}
-}
-
-// Dismiss tells the gateways without a connection that the process is about to end, which the
-// others learn from their connections. It takes no Open afterwards.
-func (fe *Frontend) Dismiss() {
-	if fe.tickets.isOpen.Swap(false) {
-		fe.tickets.notify(true)
-	}
-}
-
-// notify sends a Notice to each live session. A pending one has not proved its address.
-func (t *tickets) notify(isStopping bool) {
-	t.noticing.Lock()
-	defer t.noticing.Unlock()
-	t.notices++
-	notice := fastlane.NoticeBody{Revocations: t.revocations.Load(), IsStopping: isStopping}
-	f := fastlane.Frame{Kind: fastlane.Notice, Serial: t.notices, Body: notice.Append(nil)}
-	packet := new(fastlane.Packet)
-	for s := range t.frontend.sessions.all {
-		if s.ticketed != nil && s.ticketed.IsLive() {
-			t.frontend.outlet.sendTo(s.Seal(packet, f), s.answersFrom, s.ticketed.Addr)
-		}
-	}
 }

@@ -3,7 +3,9 @@ package frontend
 import (
 	"net"
 	"net/netip"
+	"reflect"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,7 +93,7 @@ func (r *ticketRig) open() *fastlane.Session {
 	}
 	r.lastNonce = fastlane.Nonce(opened.Body)
 	s, terms, ok := opening.Finish(opened)
-	if !ok || terms.Cluster != 1 || terms.Revocations != r.fe.tickets.revocations.Load() {
+	if !ok || terms.Cluster != 1 || terms.Revocations != r.fe.tickets.notices.version.Load() {
 		r.t.Fatalf("opened with %+v, %v", terms, ok)
 	}
 	return s
@@ -233,19 +235,34 @@ func TestATicketIsIssuedOnlyToThoseWhoMayConnect(t *testing.T) {
 
 func TestNoticesReachOnlyProvedAddresses(t *testing.T) {
 	r := newTicketRig(t, "127.0.0.2")
-	r.fe.SetRevocations(4)
+	r.fe.SetRevocations(4, nil)
 	r.open() // A Notice for this one would come first, and would not open.
 	s := r.open()
 	r.checkIn("at first", s, fastlane.CheckInBody{})
-	r.fe.SetRevocations(5)
+	r.fe.SetRevocations(5, []string{"relay/r1"})
 	first := r.expect("after a revocation", fastlane.Notice, s)
-	if notice, _ := first.Notice(); notice != (fastlane.NoticeBody{Revocations: 5}) {
+	want := fastlane.NoticeBody{Revocations: 5, Since: 4, Added: []string{"relay/r1"}}
+	if notice, _ := first.Notice(); !reflect.DeepEqual(notice, want) {
 		t.Errorf("after a revocation: %+v", notice)
 	}
 	r.fe.Dismiss()
 	second := r.expect("on stopping", fastlane.Notice, s)
 	if notice, _ := second.Notice(); !notice.IsStopping || second.Serial <= first.Serial {
 		t.Errorf("on stopping: %+v, with the serial %d", notice, second.Serial)
+	}
+}
+
+func TestNoticesThatAreMergedHideNoChange(t *testing.T) {
+	// A dash is a change of something else than the list.
+	for changes, want := range map[string]string{"ab": "ab", "a-": "", "-a": "", "a-b": ""} {
+		var n notices
+		n.note(1, nil)
+		for i, change := range strings.Split(changes, "") {
+			n.note(uint64(i+2), strings.Fields(strings.Trim(change, "-")))
+		}
+		if body := n.take(); strings.Join(body.Added, "") != want || body.Since != 1 {
+			t.Errorf("the changes %s are merged into %+v", changes, body)
+		}
 	}
 }
 
@@ -356,7 +373,10 @@ func TestMutantsOfTheFrontendsTicketsAreCaught(t *testing.T) {
 			"a revoked session"},
 		{"TestATicketIsIssued", host, "trust.Relay, trust.Store", "trust.Observer", "an observer"},
 		{"TestATicketIsIssued", host, "notAfter = ends", "", "outlasts"},
-		{"TestNoticesReach", host, " && s.ticketed.IsLive()", "", "after a revocation"},
+		{"TestNoticesReach", dir + "notices.go", " && s.ticketed.IsLive()", "",
+			"after a revocation"},
+		{"TestNoticesThat", dir + "notices.go", " && (isFirst || len(n.unsent.Added) > 0)", "",
+			"are merged into"},
 		{"TestALoopAllocates", desk, "own.Add(1) <= maxOwnCheckIns", "own.Add(1) > 0",
 			"one identity has queued"},
 	} {
