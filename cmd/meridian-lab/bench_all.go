@@ -54,18 +54,19 @@ type benchAllCmd struct {
 	Brief     bool          `help:"Print the report as one line, and no progress."`
 	cli.JSONFlag
 
-	Scale     *float64 `group:"The load" placeholder:"SHARE" help:"The share of the target that the sizes below default to: 1 on 32 cores, and less on fewer."`
-	Gateways  *int     `group:"The load" placeholder:"N" help:"Gateways, each with a client and a Router. The target is 10000."`
-	Rate      *float64 `group:"The load" placeholder:"N" help:"Timestamps a second. The target is 2e6."`
-	RouteRate *float64 `group:"The load" placeholder:"N" help:"Lookups a second that miss the gateways' caches. By default, one for 200 timestamps."`
-	Stores    *int     `group:"The load" placeholder:"N" help:"Made-up storage nodes. The target is 500."`
-	Ranges    *int     `group:"The load" placeholder:"N" help:"Their ranges. The target is 4000000. With 0 there are no nodes and no routes."`
-	Callers   *int     `group:"The load" placeholder:"N" help:"The callers in a storm of lookups. The target is 2500."`
-	Light     *int     `group:"The load" placeholder:"N" help:"The gateways of light-fleet, which have sessions and little else. The target is 100000."`
-	Skew      float64  `group:"The load" default:"1" help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
-	Burst     float64  `group:"The load" default:"3" help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
-	Client    string   `group:"The load" default:"auto" enum:"auto,meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd. auto is polled from 15000 requests a second for each core, and meridian below that."`
-	Workers   string   `group:"The load" type:"existingfile" placeholder:"FILE" help:"Run the gateways from this build of meridian-lab."`
+	Scale      *float64 `group:"The load" placeholder:"SHARE" help:"The share of the target that the sizes below default to: 1 on 32 cores, and less on fewer."`
+	Gateways   *int     `group:"The load" placeholder:"N" help:"Gateways, each with a client and a Router. The target is 10000."`
+	Rate       *float64 `group:"The load" placeholder:"N" help:"Timestamps a second. The target is 2e6."`
+	RouteRate  *float64 `group:"The load" placeholder:"N" help:"Lookups a second that miss the gateways' caches. By default, one for 200 timestamps."`
+	Stores     *int     `group:"The load" placeholder:"N" help:"Made-up storage nodes. The target is 500."`
+	Ranges     *int     `group:"The load" placeholder:"N" help:"Their ranges. The target is 4000000. With 0 there are no nodes and no routes."`
+	Callers    *int     `group:"The load" placeholder:"N" help:"The callers in a storm of lookups. The target is 2500."`
+	Light      *int     `group:"The load" placeholder:"N" help:"The gateways of light-fleet, which have sessions and little else. The target is 100000."`
+	Skew       float64  `group:"The load" default:"1" help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
+	Burst      float64  `group:"The load" default:"3" help:"For 50 ms in every 250, all gateways ask this many times as fast as otherwise."`
+	Client     string   `group:"The load" default:"auto" enum:"auto,meridian,polled,pd" help:"Use Meridian's client, the same from an event loop, or TiKV's stock one: meridian, polled or pd. auto is polled from 15000 requests a second for each core, and meridian below that."`
+	SavedState bool     `group:"The load" help:"Let the gateways save their tickets, so that a fleet-start needs no handshake."`
+	Workers    string   `group:"The load" type:"existingfile" placeholder:"FILE" help:"Run the gateways from this build of meridian-lab."`
 
 	Members     int          `group:"The servers" default:"3" help:"How many members the group has."`
 	Relays      int          `group:"The servers" placeholder:"N" help:"Start this many relays too."`
@@ -162,8 +163,8 @@ func (c *benchAllCmd) config() (config everything.Config, err error) {
 			Flags: flags,
 		},
 		Load: plan, Progress: os.Stderr, Veth: c.Network.Veth, Sites: c.Network.Sites,
-		HidesZones: c.Network.HideZones,
-		Stores:     scaled(c.Stores, targetStores), Ranges: scaled(c.Ranges, targetRanges),
+		HidesZones: c.Network.HideZones, SavesState: c.SavedState,
+		Stores: scaled(c.Stores, targetStores), Ranges: scaled(c.Ranges, targetRanges),
 	}
 	if c.Brief {
 		config.Progress = io.Discard

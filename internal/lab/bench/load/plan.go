@@ -57,6 +57,9 @@ type Plan struct {
 	Routes    reports.Layout
 	RouteRate float64
 
+	// StateDir, if set, is where the gateways save their tickets.
+	StateDir string
+
 	// KeepsTraces passes a sample of the requests of polled clients on to Watch, stage by stage.
 	KeepsTraces bool
 

@@ -41,10 +41,11 @@ const (
 // worker drives a share of the gateways. Its times are measured from start, and so are negative
 // during the warm-up.
 type worker struct {
-	share  share
-	dial   dialFunc
-	orders <-chan Order
-	rates  []float64 // The requests a second of each gateway.
+	share     share
+	dial      dialFunc
+	orders    <-chan Order
+	stateDirs stateDirs
+	rates     []float64 // The requests a second of each gateway.
 	// firstQuiet is the index of the first gateway whose waits count as QuietWaits.
 	firstQuiet int32
 	// life ends at close, which waits for the lookups and restarts in background.

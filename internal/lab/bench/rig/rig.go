@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -40,6 +41,8 @@ type Config struct {
 	Sites          cluster.RoundTrips
 	// HidesZones tells no process which of the Sites it is in, as release 0.1.1 requires.
 	HidesZones bool
+	// SavesState lets each gateway keep its tickets on disk.
+	SavesState bool
 	// BeforeLoad, if set, is called just before the gateways connect.
 	BeforeLoad func(context.Context, *Rig) error
 	Progress   io.Writer
@@ -213,6 +216,9 @@ func (r *Rig) underLoad(
 	plan.Addrs = r.Group.Addrs()
 	plan.Certs = r.Group.Certs(trust.Gateway)
 	plan.Duration = 0
+	if config.SavesState {
+		plan.StateDir = filepath.Join(config.Cluster.Dir, "gateways")
+	}
 	plan.Watch = func(m load.Moment) {
 		r.Timeline.Add(m)
 		if config.Load.Watch != nil {
