@@ -41,7 +41,9 @@ type links struct {
 	// turnedAway is the latest reason that a frontend has given for refusing a session.
 	turnedAway error
 	// changed is closed by announceChange. It is nil while nobody waits for that.
-	changed  chan struct{}
+	changed chan struct{}
+	// reviewer calls Client.review.
+	reviewer *time.Timer
 	verifier verifier
 	keys     *keyring
 	// wallet is the Client's.
@@ -179,8 +181,8 @@ func (l *links) parseRoster(localHost string, body []byte) []gateway.Listing {
 	return l.listings
 }
 
-// start makes the Gateway, which begins to connect to the seeds, and starts the client's
-// goroutines.
+// start makes the Gateway, which begins to connect to the seeds, and starts the client's one
+// goroutine and its timer.
 func (c *Client) start(ownZone zone.Name) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -203,7 +205,9 @@ func (c *Client) start(ownZone zone.Name) {
 	if c.socket != nil && !c.polled {
 		go c.readDatagrams()
 	}
-	go c.review()
+	// The first review comes at a random time. Otherwise gateways that were started together would
+	// all send their CheckIns, and change their frontends, at the same moment.
+	c.links.reviewer = time.AfterFunc(rand.N(gateway.ReviewEvery), c.review)
 }
 
 // spreadFor is the time over which the fleet's gateways spread their connections to a frontend.
@@ -279,34 +283,26 @@ func (c *Client) markConnected() {
 	}
 }
 
-// review calls Gateway.Review periodically, until Close.
+// review calls Gateway.Review, and sets its timer again, until Close.
 func (c *Client) review() {
-	// The first call comes at a random time. Otherwise gateways that were started together would
-	// all send their Check frames, and change their frontends, at the same moment.
-	timer := time.NewTimer(rand.N(gateway.ReviewEvery))
-	defer timer.Stop()
-	for {
-		select {
-		case <-c.life.Done():
-			return
-		case <-timer.C:
-			timer.Reset(gateway.ReviewEvery)
-		}
-		if c.polled && c.socket != nil {
-			c.readWaiting() // Nobody polls an idle client for the answers to its pings.
-		}
-		c.mu.Lock()
-		for _, f := range c.links.frontends {
-			linkOf(f).Review()
-		}
-		c.links.reviewAdmitted(c.now())
-		if c.wallet != nil && c.wallet.Review(gateway.ReviewEvery) {
-			c.links.wakeAll()
-		}
-		c.gateway.Review(c.now())
-		if c.gateway.IsStalled() {
-			c.sharing.inTouchAt = c.now()
-		}
-		c.mu.Unlock()
+	if c.polled && c.socket != nil {
+		c.readWaiting() // Nobody polls an idle client for the answers to its CheckIns.
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return
+	}
+	c.links.reviewer.Reset(gateway.ReviewEvery)
+	for _, f := range c.links.frontends {
+		linkOf(f).Review()
+	}
+	c.links.reviewAdmitted(c.now())
+	if c.wallet != nil && c.wallet.Review(gateway.ReviewEvery) {
+		c.links.wakeAll()
+	}
+	c.gateway.Review(c.now())
+	if c.gateway.IsStalled() {
+		c.sharing.inTouchAt = c.now()
 	}
 }
