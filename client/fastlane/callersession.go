@@ -18,8 +18,10 @@ import (
 const minProbeWait = 2 * batch.ElectionTime
 
 var (
-	errEnded  = errors.New("the caller has ended the session")
-	errSilent = errors.New("it has stopped answering")
+	errEnded = errors.New("the caller has ended the session")
+	// errNoRoster is for a session that does answer, as where only large datagrams are dropped.
+	errNoRoster = errors.New("its rosters do not arrive")
+	errSilent   = errors.New("it has stopped answering")
 )
 
 // CallerSession is the caller's end of one session, with what it has learned about the path.
@@ -46,8 +48,8 @@ type CallerSession struct {
 	ticket *HeldTicket
 	// socket is the session's own, or nil if it uses the caller's.
 	socket *net.UDPConn
-	// probeWait is minProbeWait, or more on a long path.
-	probeWait time.Duration
+	// roundTrip is the least that Path had at the last review.
+	roundTrip atomic.Int64
 	// probedAt is when Doubt sent its probe. It is nil once anything has come since.
 	probedAt atomic.Pointer[time.Time]
 	// isBroken says that the session should be replaced, although it may still serve meanwhile.
@@ -66,10 +68,7 @@ func (l *Link) newCallerSession(
 	session *Session, state *tls.ConnectionState, took time.Duration,
 ) *CallerSession {
 	s := &CallerSession{Session: session, link: l, tls: state}
-	s.probeWait = max(minProbeWait, min(2*took, l.caller.MaxBackoff))
-	if session.HasConnection() {
-		s.probeWait *= 3 // Its probe waits behind the Asks that the frontend is pacing.
-	}
+	s.roundTrip.Store(int64(took))
 	s.Path.seed(took)
 	if l.caller.Frontend == "" {
 		s.minSilence = gatewaySilentAfter
@@ -146,7 +145,15 @@ func (s *CallerSession) Doubt() {
 	now := time.Now()
 	s.probedAt.Store(&now)
 	s.probe()
-	s.link.wakeBy(now.Add(s.probeWait))
+	s.link.wakeBy(now.Add(s.probeWait()))
+}
+
+func (s *CallerSession) probeWait() time.Duration {
+	wait := max(minProbeWait, min(2*time.Duration(s.roundTrip.Load()), s.link.caller.MaxBackoff))
+	if s.HasConnection() {
+		return 3 * wait // Its probe waits behind the Asks that the frontend is pacing.
+	}
+	return wait
 }
 
 // probe sends a request that the frontend answers by itself.

@@ -71,7 +71,12 @@ func (l *Link) Review() {
 	if connected != nil {
 		connected.replaceIfStuck()
 	}
-	if current == nil || current.HasConnection() {
+	if current == nil {
+		return
+	}
+	// The session may have opened amid a fleet's start, when round trips were long.
+	current.roundTrip.Store(min(current.roundTrip.Load(), int64(current.Path.shortest())))
+	if current.HasConnection() {
 		return
 	}
 	if current.unanswered.Load() > 0 && time.Since(current.checkedAt) > l.caller.MaxBackoff {
@@ -88,7 +93,11 @@ func (l *Link) Review() {
 func (s *CallerSession) check(announcement []byte) {
 	isDead := s.countCheck()
 	if isDead && time.Since(s.firstUnansweredAt) >= s.link.caller.MaxSilence {
-		s.endFor(errSilent)
+		if s.silentChecks.Load() > maxUnanswered {
+			s.endFor(errSilent)
+		} else {
+			s.endFor(errNoRoster)
+		}
 		return
 	}
 	if !s.HasConnection() {
@@ -133,7 +142,7 @@ func (s *CallerSession) pingAside() {
 	}
 	defer socket.Close()
 	packet := new(Packet)
-	_ = socket.SetReadDeadline(time.Now().Add(s.probeWait))
+	_ = socket.SetReadDeadline(time.Now().Add(s.probeWait()))
 	_, _ = socket.Write(s.Seal(packet, Frame{Kind: Ping, Serial: s.pings.Add(1)}))
 	n, _ := socket.Read(packet.Bytes[:])
 	f, ok := Parse(packet.Bytes[:n])

@@ -102,8 +102,10 @@ func (s *CallerSession) read() error {
 	}
 }
 
-// demand is the wish for a connection, until one attempt has had its outcome.
+// demand is the wish for a connection, until one attempt has had its outcome, or it has been
+// withdrawn as often as it was made.
 type demand struct {
+	count int
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -117,7 +119,17 @@ func (l *Link) demandConnection() *demand {
 	if l.demand == nil {
 		l.demand = &demand{done: make(chan struct{})}
 	}
+	l.demand.count++
 	return l.demand
+}
+
+func (l *Link) withdraw(d *demand) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d.count--
+	if d.count == 0 && l.demand == d {
+		l.demand = nil
+	}
 }
 
 func (l *Link) settleDemand(err error) {
@@ -142,6 +154,7 @@ func (c *Calls) overConnection(ctx context.Context) (*Calls, error) {
 		select {
 		case <-d.done:
 		case <-ctx.Done():
+			c.link.withdraw(d)
 			return nil, ctx.Err()
 		}
 		if d.err != nil {

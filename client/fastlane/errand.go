@@ -25,6 +25,8 @@ const (
 	maxErrandKeys = 8
 	// A lookup of more than bulkKeys comes from a gateway that is filling its cache.
 	bulkKeys = 4 * maxErrandKeys
+	// A session without a connection repeats an errand that often before it asks for one.
+	maxErrandRetries = 2
 	// maxErrandsSkipped bounds how many lookups keep to the connection after errands were lost.
 	maxErrandsSkipped = 1023
 	// The body of Routes begins with a wait in milliseconds, which is followed by the outcome.
@@ -94,9 +96,6 @@ func (e *errands) mayCarry(keys []byte) bool {
 }
 
 func (e *errands) noteLoss() {
-	if !e.session.HasConnection() {
-		return // The retry was a datagram too.
-	}
 	e.toSkip = e.penalty
 	e.penalty = min(2*e.penalty+1, maxErrandsSkipped)
 }
@@ -162,7 +161,7 @@ func (c *Calls) nextErrand(keys []byte) []byte {
 	size := len(keys)
 	if !c.hasConnection() {
 		if countKeys(keys) > bulkKeys {
-			c.link.demandConnection() // More such lookups will follow.
+			c.link.demandConnection() // It stays in force, since more such lookups will follow.
 		}
 		size = 0
 		in := RouteReader{Rest: keys}
@@ -179,30 +178,31 @@ func (c *Calls) nextErrand(keys []byte) []byte {
 	return keys[:size]
 }
 
-// runErrand is exchange for a datagram. A retry is a new Lookup, and the first answer counts. It
-// goes over the session's own connection, where one is enough. A session without one repeats the
-// datagram, with exponential backoff.
+// runErrand is exchange for a datagram. A retry is a new Lookup, and the first answer counts. The
+// last one goes over a connection, since the path may drop only large datagrams.
 func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte, error) {
-	errand, err := c.begin()
+	errand, err := c.sendErrand(keys)
 	if err != nil {
 		return nil, err
 	}
 	defer c.abandon(errand)
-	c.errands.session.sendSealed(Frame{Kind: Lookup, Serial: errand.serial, Body: keys})
-
 	began := time.Now()
 	late := time.NewTimer(retry.After)
 	defer late.Stop()
-	again := new(openCall) // Until the retry, its done is nil and blocks.
-	for {
+	// Until these retries are made, their done is nil and blocks.
+	again := new(openCall)
+	last := new(openCall)
+	for retries := 0; ; {
 		select {
 		case <-errand.done:
 			return errand.result, errand.err
 		case <-again.done:
+			return again.result, again.err
+		case <-last.done:
 			c.mu.Lock()
 			c.errands.noteLoss()
 			c.mu.Unlock()
-			return again.result, again.err
+			return last.result, last.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-late.C:
@@ -212,23 +212,35 @@ func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte
 			late.Reset(retry.After)
 			continue
 		}
-		if again.done != nil {
-			c.abandon(again)
+		if c.session.HasConnection() || retries == maxErrandRetries {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			last.done = make(chan struct{})
+			go func() {
+				last.result, last.err = c.exchange(ctx, Lookup, keys)
+				close(last.done)
+			}()
+			continue
+		}
+		if retries > 0 {
 			c.errands.session.Doubt()
 		}
-		again, err = c.begin()
+		retries++
+		again, err = c.sendErrand(keys)
 		if err != nil {
 			return nil, err
 		}
 		defer c.abandon(again)
-		f := Frame{Kind: Lookup, Serial: again.serial, Body: keys}
-		if c.session.HasConnection() {
-			c.session.Send(f)
-		} else {
-			c.errands.session.sendSealed(f)
-			late.Reset(time.Since(began))
-		}
+		late.Reset(time.Since(began))
 	}
+}
+
+func (c *Calls) sendErrand(keys []byte) (*openCall, error) {
+	errand, err := c.begin()
+	if err == nil {
+		c.errands.session.sendSealed(Frame{Kind: Lookup, Serial: errand.serial, Body: keys})
+	}
+	return errand, err
 }
 
 // lookUpWhole is LookUp for an answer that is of use only as a whole. A session without a
@@ -237,7 +249,7 @@ func (c *Calls) lookUpWhole(ctx context.Context, keys []byte) ([]byte, error) {
 	if c.session.HasConnection() || !c.mayCarry(keys) {
 		return c.LookUp(ctx, keys)
 	}
-	retry := Retry{After: 2 * c.errands.session.probeWait, IsAllowed: func() bool { return true }}
+	retry := Retry{After: 2 * minProbeWait, IsAllowed: func() bool { return true }}
 	routes, err := routesIn(c.runErrand(ctx, keys, retry))
 	if err == nil && len(routes) == 0 {
 		return c.LookUp(ctx, keys)

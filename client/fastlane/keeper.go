@@ -46,6 +46,8 @@ type keeper struct {
 	// ticket and ticketErr are from the last call of Tickets.For.
 	ticket    *HeldTicket
 	ticketErr error
+	// shunsTicketsUntil is set if datagrams have brought no rosters, which a connection may.
+	shunsTicketsUntil time.Time
 	// troubledAt is when the present trouble began, or zero.
 	troubledAt time.Time
 	// tries have been made, and the next is due at tryAt.
@@ -92,6 +94,9 @@ func (k *keeper) step() {
 	}
 	k.followTicket()
 	now := time.Now()
+	if now.Before(k.shunsTicketsUntil) {
+		l.wakeBy(k.shunsTicketsUntil)
+	}
 	isTroubled := k.noteTrouble(now)
 	k.areOpensInVain = k.areOpensInVain || refused != nil || hasBounced
 	if hasBounced && l.Session() == nil && !l.Failed() {
@@ -128,7 +133,8 @@ func (k *keeper) followTicket() {
 	k.ticketErr = ErrNoTicket
 	connected := l.connected.Load()
 	isOld := connected != nil && connected.Features&FeatureTickets == 0
-	if l.caller.Tickets != nil && (!isOld || k.ticketed != nil) {
+	isShunned := time.Now().Before(k.shunsTicketsUntil) || (isOld && k.ticketed == nil)
+	if l.caller.Tickets != nil && !isShunned {
 		k.ticket, k.ticketErr = l.caller.Tickets.For(l.Addr)
 	}
 	if k.ticket != nil && k.ticket != before {
@@ -160,9 +166,9 @@ func (k *keeper) noteTrouble(now time.Time) bool {
 	isSilent := false
 	if s != nil {
 		if probedAt := s.probedAt.Load(); probedAt != nil {
-			isSilent = now.Sub(*probedAt) >= s.probeWait
+			isSilent = now.Sub(*probedAt) >= s.probeWait()
 			if !isSilent {
-				k.link.wakeBy(probedAt.Add(s.probeWait))
+				k.link.wakeBy(probedAt.Add(s.probeWait()))
 			}
 		}
 	}
@@ -214,7 +220,7 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 	}
 	gap := minProbeWait
 	if s != nil {
-		gap = s.probeWait
+		gap = s.probeWait()
 	}
 	longest := l.caller.MaxBackoff
 	if !isTroubled {
@@ -292,6 +298,9 @@ func (k *keeper) reportIfLate(now time.Time) {
 func (k *keeper) dropTicketed(why error) {
 	if k.ticketed == nil {
 		return
+	}
+	if why == errNoRoster {
+		k.shunsTicketsUntil = time.Now().Add(calmFactor * maxRosterDelay)
 	}
 	k.ticketed.endFor(why)
 	k.ticketed = nil

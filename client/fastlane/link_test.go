@@ -1,6 +1,7 @@
 package fastlane
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -30,11 +31,15 @@ type rig struct {
 	got map[Kind]int
 	// connections have been made. The frontend no longer answers on the first forgotten of them.
 	connections, forgotten int
+	spread                 time.Duration
 	ticket                 *HeldTicket
 	// heard has the versions of revocations that the gateway was told, and rosters their number.
 	heard   []uint64
 	rosters int
 }
+
+// never is a spread that keeps a link from connecting.
+const never = 100_000 * time.Hour
 
 func listen(t *testing.T) *net.UDPConn {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -53,9 +58,14 @@ func newRig(t *testing.T) *rig {
 	}
 	r.caller = Caller{
 		Dial: r.dial, Tickets: rigTickets{rig: r}, Take: r.take, IsPatient: true,
+		MakesCalls: true, RunsErrands: true,
 		MaxBackoff: testBackoff, CheckCluster: func(uint64) error { return nil },
 		Changed: func(*Link, error) {}, Receive: func(*Link, Frame) {},
 		Ping: func(b []byte, to netip.AddrPort) { _, _ = r.near.WriteToUDPAddrPort(b, to) },
+	}
+	r.caller.Spread = func(*Link) (spread time.Duration) {
+		r.do(func() { spread = r.spread })
+		return spread
 	}
 	go readAll(r.near, func(p *Packet, n int, _ netip.AddrPort) { r.take(p, n) })
 	go readAll(r.far, r.serve)
@@ -149,17 +159,25 @@ func (r *rig) serve(p *Packet, n int, from netip.AddrPort) {
 	case f.Kind == Open:
 		request, _ := PlainIssuer().ReadOpen(f, time.Now())
 		id := TicketSessionBit | uint64(r.got[Open])
-		r.sessions[id], answer = request.Accept(p, id, NewNonce(), Terms{Cluster: 1})
+		terms := Terms{Cluster: 1, Features: FeatureCalls | FeatureLookupErrands}
+		r.sessions[id], answer = request.Accept(p, id, NewNonce(), terms)
 	case f.Kind == Goodbye:
 		return
 	case s == nil || !s.Open(p, &f):
 		answer = GoneFor(p, f)
 	case f.Kind == Ping:
 		answer = s.Seal(p, Frame{Kind: Pong, Serial: f.Serial})
+	case f.Kind == Lookup:
+		body := AppendRoutes(nil, 0, noRoutesFor(f.Body))
+		answer = s.Seal(p, Frame{Kind: Routes, Serial: f.Serial, Body: body})
 	case f.Kind == CheckIn:
 		answer = s.Seal(p, Frame{Kind: RosterPage, Serial: f.Serial, Body: Page{}.Append(nil)})
 	}
 	_, _ = r.far.WriteToUDPAddrPort(answer, from)
+}
+
+func noRoutesFor(keys []byte) []byte {
+	return append(BeginLookupAnswer(nil, LookupAnswered), make([]byte, countKeys(keys))...)
 }
 
 func (r *rig) dial(context.Context, string) (net.Conn, error) {
@@ -171,13 +189,16 @@ func (r *rig) dial(context.Context, string) (net.Conn, error) {
 	go func() {
 		_, _ = io.ReadFull(far, make([]byte, len(Magic)))
 		s, _, err := Accept(far)
-		s.Features = FeatureTickets
+		s.Features = FeatureTickets | FeatureCalls
 		r.do(func() { r.sessions[s.ID] = s })
 		s.Welcome(1)
 		for err == nil {
-			_, err = s.Read()
+			var f Frame
+			f, err = s.Read()
 			r.do(func() {
-				if number >= r.forgotten {
+				if f.Kind == Lookup {
+					s.Send(Frame{Kind: Result, Serial: f.Serial, Body: noRoutesFor(f.Body)})
+				} else if number >= r.forgotten {
 					s.Send(Frame{Kind: Roster})
 				}
 			})
@@ -197,7 +218,7 @@ func (r *rig) nearPort() uint16 { return uint16(r.near.LocalAddr().(*net.UDPAddr
 
 // startTicketed makes the link wait for its Opens however busy the machine is.
 func (r *rig) startTicketed() *CallerSession {
-	r.caller.Spread = func(*Link) time.Duration { return 1000 * time.Hour }
+	r.spread = never
 	r.start()
 	r.await("a session on the shared socket", func() bool {
 		s := r.link.Session()
@@ -286,6 +307,52 @@ func TestALinkRepeatsALostCheckIn(t *testing.T) {
 	})
 }
 
+// lookUp asks for that many keys, and repeats a datagram after the given time.
+func (r *rig) lookUp(s *CallerSession, count int, after time.Duration) {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.t.Context(), 20*time.Second)
+	defer cancel()
+	keys := bytes.Repeat(AppendKey(nil, []byte("key")), count)
+	retry := Retry{After: after, IsAllowed: func() bool { return true }}
+	if routes, err := s.Calls.LookUpByErrand(ctx, keys, retry); len(routes) != count {
+		r.t.Fatalf("a lookup of %d keys has brought %d routes: %v", count, len(routes), err)
+	}
+}
+
+func TestALinkLooksManyKeysUpWithoutAConnection(t *testing.T) {
+	r := newRig(t)
+	r.lookUp(r.startTicketed(), 3*maxErrandKeys-1, time.Hour)
+	r.do(func() {
+		if r.got[Lookup] != 3 {
+			t.Errorf("the keys have taken %d datagrams", r.got[Lookup])
+		}
+	})
+}
+
+// A path that drops only large datagrams is like this.
+func TestALinkConnectsForALookupThatIsAlwaysLost(t *testing.T) {
+	r := newRig(t)
+	s := r.startTicketed()
+	r.do(func() {
+		r.spread = 0
+		r.drops = func(_ uint16, kind Kind) bool { return kind == Lookup }
+	})
+	r.lookUp(s, 1, time.Millisecond)
+}
+
+func TestALinkDoesNotConnectForACallerThatHasLeft(t *testing.T) {
+	r := newRig(t)
+	s := r.startTicketed()
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := s.Calls.LookUp(gone, AppendKey(nil, nil))
+	r.link.mu.Lock()
+	defer r.link.mu.Unlock()
+	if err == nil || r.link.demand != nil {
+		t.Errorf("a connection is still wanted, after %v", err)
+	}
+}
+
 // Either would pass for a fresh word of the member, or take its revocations back.
 func TestALinkTakesNoReplayedPageOrNotice(t *testing.T) {
 	r := newRig(t)
@@ -339,7 +406,7 @@ func TestALinkServesNoTicketedSessionThatIsNotAdmitted(t *testing.T) {
 	refusal := errors.New("it has been revoked")
 	r.caller.Admit = func(context.Context, *Link, *CallerSession) error { return refusal }
 	outcomes := make(chan error, 100)
-	r.caller.Spread = func(*Link) time.Duration { return 1000 * time.Hour }
+	r.spread = never
 	r.caller.Changed = func(_ *Link, err error) {
 		if !errors.Is(err, errLate) {
 			outcomes <- err
@@ -360,7 +427,7 @@ func TestALinkBacksOffIfItsSessionsDoNotLast(t *testing.T) {
 			l.Check(nil)
 		})
 	}
-	r.caller.Spread = func(*Link) time.Duration { return 1000 * time.Hour }
+	r.spread = never
 	began := time.Now()
 	r.start()
 	r.await("a dozen Opens", func() bool { return r.got[Open] >= 12 })

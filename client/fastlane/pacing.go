@@ -166,6 +166,14 @@ type Path struct {
 // meet a queue.
 func (p *Path) seed(took time.Duration) { p.least[1] = took }
 
+// shortest is the recent minimum.
+func (p *Path) shortest() time.Duration {
+	if p.windowAt == 0 {
+		return p.least[1]
+	}
+	return min(p.least[0], p.least[1])
+}
+
 // Measure takes a round trip, less the time for which the frontend held the batch, and the interval
 // that the answer demands.
 func (p *Path) Measure(now, took, interval time.Duration) {

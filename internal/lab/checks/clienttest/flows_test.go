@@ -236,11 +236,9 @@ func TestAGatewayThatKnowsOnlyABalancerOutlivesEachMember(t *testing.T) {
 
 func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{Stores: 1})
+	group := labtest.Start(t, cluster.Config{})
 	boxes := startBoxes(t, group)
-	c := boxes.dial(t, group)
-	a := keepAsking(t, c)
-	router := c.NewRouter()
+	a := keepAsking(t, boxes.dial(t, group))
 	awaitOpen := func(isWanted bool) {
 		t.Helper()
 		labtest.Await(t, func() error {
@@ -251,16 +249,62 @@ func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 		})
 		a.awaitAnswers()
 	}
-	lookUp(t, router, []byte("key"))
-	awaitOpen(false)
-	lookUp(t, router, make([]byte, 400)) // It fits no datagram.
-	awaitOpen(true)
 	awaitOpen(false)
 	boxes.each(func(b *middlebox.Box) { b.Block(middlebox.UDP) })
 	awaitOpen(true)
-	lookUp(t, router, []byte("key"))
 	boxes.each(func(b *middlebox.Box) { b.Block(0) })
 	awaitOpen(false)
+}
+
+// An Opened and an Answer still pass, and so does a probe. A RosterPage does not.
+func TestAGatewayConnectsForItsRostersIfLargeDatagramsAreDropped(t *testing.T) {
+	t.Parallel()
+	group := labtest.Start(t, cluster.Config{})
+	boxes := startBoxes(t, group)
+	a := keepAsking(t, boxes.dial(t, group))
+	boxes.each(func(b *middlebox.Box) { b.DropAnswersOver(82) })
+	labtest.Await(t, func() error {
+		if _, open := boxes.connections(); open < len(boxes) {
+			return fmt.Errorf("the gateway has %d connections for its rosters", open)
+		}
+		return nil
+	})
+	a.awaitAnswers()
+}
+
+func TestAGatewayConnectsOnlyForWhatFitsNoDatagram(t *testing.T) {
+	t.Parallel()
+	group := labtest.Start(t, cluster.Config{TLS: false, Stores: 1})
+	c := dial(t, group.Addrs(), group.GatewayOptions(group.Dialer().Identity.ClientTLS())...)
+	router := c.NewRouter()
+	// The members' own sessions with each other have connections too.
+	count := func() (connections, ticketed float64) {
+		for _, member := range group.Members {
+			all, err := group.Metric(t.Context(), member, "meridian_frontend_sessions")
+			labtest.Must(t, err)
+			own, err := group.Metric(t.Context(), member, "meridian_frontend_ticket_sessions")
+			labtest.Must(t, err)
+			connections += all - own
+			ticketed += own
+		}
+		return connections, ticketed
+	}
+	awaitSessions(t, c, len(group.Members))
+	time.Sleep(12 * time.Second) // Whatever the start has needed has closed by then.
+	usual, _ := count()
+	awaitCount := func(key []byte, isRight func(connections float64) bool) {
+		t.Helper()
+		labtest.Await(t, func() error {
+			lookUp(t, router, key)
+			if connections, ticketed := count(); !isRight(connections) || ticketed < 3 {
+				return fmt.Errorf("the members have %v sessions without connections, and %v with, "+
+					"of which %v are their own", ticketed, connections, usual)
+			}
+			return nil
+		})
+	}
+	awaitCount(make([]byte, 400), func(connections float64) bool { return connections > usual })
+	awaitCount([]byte("key"), func(connections float64) bool { return connections <= usual })
 }
 
 //suite:steady It kills the members itself.

@@ -32,8 +32,9 @@ type Box struct {
 	mu       sync.Mutex
 	backends []string
 	blocked  Protocols
-	// deadEvery is from DropEvery.
+	// deadEvery is from DropEvery, and maxAnswer from DropAnswersOver.
 	deadEvery int
+	maxAnswer atomic.Int64
 	// flows has all that there have been, and bySender those of datagrams that are in the table.
 	flows    []*flow
 	bySender map[netip.AddrPort]*flow
@@ -126,6 +127,9 @@ func (b *Box) DropEvery(flows int) {
 	defer b.mu.Unlock()
 	b.deadEvery = flows
 }
+
+// DropAnswersOver drops the backends' datagrams of more bytes, as a path with a wrong MTU does.
+func (b *Box) DropAnswersOver(bytes int) { b.maxAnswer.Store(int64(bytes)) }
 
 // Connections counts the TCP connections that there have been, and those that are still open.
 func (b *Box) Connections() (made, open int) {
@@ -237,7 +241,8 @@ func (b *Box) passAnswers(f *flow, to netip.AddrPort) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err == nil && b.passes(f) {
+		limit := b.maxAnswer.Load()
+		if err == nil && b.passes(f) && (limit == 0 || int64(n) <= limit) {
 			_, _ = b.udp.WriteToUDPAddrPort(buffer[:n], to)
 		}
 	}
