@@ -174,7 +174,7 @@ func TestNoBrokenFlowStallsAGateway(t *testing.T) {
 //suite:steady An election would add to the waits.
 func TestAGatewayLeavesBadPathsAndStaleFlowsWithoutConnecting(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{})
+	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	c := boxes.dial(t, group)
 	a := keepAsking(t, c)
@@ -195,7 +195,7 @@ func TestAGatewayLeavesBadPathsAndStaleFlowsWithoutConnecting(t *testing.T) {
 //suite:steady An election would add to the waits.
 func TestAGatewayThatWasAwayForAMinuteIsServedAtOnce(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{})
+	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	a := keepAsking(t, boxes.dial(t, group))
 	boxes.each(func(b *middlebox.Box) { b.Block(middlebox.TCP | middlebox.UDP) })
@@ -236,7 +236,7 @@ func TestAGatewayThatKnowsOnlyABalancerOutlivesEachMember(t *testing.T) {
 
 func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{})
+	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	a := keepAsking(t, boxes.dial(t, group))
 	awaitOpen := func(isWanted bool) {
@@ -259,7 +259,7 @@ func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 // An Opened and an Answer still pass, and so does a probe. A RosterPage does not.
 func TestAGatewayConnectsForItsRostersIfLargeDatagramsAreDropped(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{})
+	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	a := keepAsking(t, boxes.dial(t, group))
 	boxes.each(func(b *middlebox.Box) { b.DropAnswersOver(82) })
@@ -274,7 +274,7 @@ func TestAGatewayConnectsForItsRostersIfLargeDatagramsAreDropped(t *testing.T) {
 
 func TestAGatewayConnectsOnlyForWhatFitsNoDatagram(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{TLS: false, Stores: 1})
+	group := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
 	c := dial(t, group.Addrs(), group.GatewayOptions(group.Dialer().Identity.ClientTLS())...)
 	router := c.NewRouter()
 	// The members' own sessions with each other have connections too.
@@ -310,8 +310,8 @@ func TestAGatewayConnectsOnlyForWhatFitsNoDatagram(t *testing.T) {
 //suite:steady It kills the members itself.
 func TestAGatewayLeavesADeadMemberAtOnceAndIsSoonBack(t *testing.T) {
 	t.Parallel()
-	group := labtest.Start(t, cluster.Config{})
-	c := dial(t, group.Addrs())
+	group := labtest.Start(t, cluster.Config{TLS: true})
+	c := dial(t, group.Addrs(), group.GatewayOptions(group.Dialer().Identity.ClientTLS())...)
 	a := keepAsking(t, c)
 	for range 3 {
 		awaitSessions(t, c, 3)
