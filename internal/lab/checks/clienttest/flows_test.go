@@ -40,13 +40,17 @@ func (all boxes) each(do func(*middlebox.Box)) {
 	}
 }
 
-func (all boxes) connections() (made, open int) {
-	for _, box := range all {
-		m, o := box.Connections()
-		made += m
-		open += o
-	}
-	return made, open
+// awaitOpen waits until the number of open connections is within bounds.
+func (all boxes) awaitOpen(t *testing.T, least, most int) {
+	t.Helper()
+	labtest.Await(t, func() error {
+		open := 0
+		all.each(func(box *middlebox.Box) { open += box.OpenConnections() })
+		if open < least || open > most {
+			return fmt.Errorf("the gateway has %d connections, not %d to %d", open, least, most)
+		}
+		return nil
+	})
 }
 
 // dial returns a client that has no other way than the boxes, once it has a session through each.
@@ -178,6 +182,7 @@ func TestAGatewayLeavesBadPathsAndStaleFlowsWithoutConnecting(t *testing.T) {
 	boxes := startBoxes(t, group)
 	c := boxes.dial(t, group)
 	a := keepAsking(t, c)
+	boxes.awaitOpen(t, 0, 0)
 	// Only datagrams can help, and of the new flows every other one is as dead as the old.
 	boxes.each(func(b *middlebox.Box) {
 		b.Block(middlebox.TCP)
@@ -234,26 +239,22 @@ func TestAGatewayThatKnowsOnlyABalancerOutlivesEachMember(t *testing.T) {
 	}
 }
 
+//suite:steady An election would add to the waits.
 func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 	t.Parallel()
 	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	a := keepAsking(t, boxes.dial(t, group))
-	awaitOpen := func(isWanted bool) {
-		t.Helper()
-		labtest.Await(t, func() error {
-			if _, open := boxes.connections(); (open > 0) != isWanted {
-				return fmt.Errorf("the gateway has %d connections", open)
-			}
-			return nil
-		})
-		a.awaitAnswers()
-	}
-	awaitOpen(false)
+	boxes.awaitOpen(t, 0, 0)
 	boxes.each(func(b *middlebox.Box) { b.Block(middlebox.UDP) })
-	awaitOpen(true)
+	boxes.awaitOpen(t, len(boxes), len(boxes))
+	a.awaitAnswers()
+	began := time.Now()
+	keepAsking(t, boxes.dial(t, group))
+	mustBeWithin(t, "a start without UDP", time.Since(began), 500*time.Millisecond)
 	boxes.each(func(b *middlebox.Box) { b.Block(0) })
-	awaitOpen(false)
+	boxes.awaitOpen(t, 0, 0)
+	a.awaitAnswers()
 }
 
 // An Opened and an Answer still pass, and so does a probe. A RosterPage does not.
@@ -262,13 +263,9 @@ func TestAGatewayConnectsForItsRostersIfLargeDatagramsAreDropped(t *testing.T) {
 	group := labtest.Start(t, cluster.Config{TLS: true})
 	boxes := startBoxes(t, group)
 	a := keepAsking(t, boxes.dial(t, group))
+	boxes.awaitOpen(t, 0, 0)
 	boxes.each(func(b *middlebox.Box) { b.DropAnswersOver(82) })
-	labtest.Await(t, func() error {
-		if _, open := boxes.connections(); open < len(boxes) {
-			return fmt.Errorf("the gateway has %d connections for its rosters", open)
-		}
-		return nil
-	})
+	boxes.awaitOpen(t, len(boxes), len(boxes))
 	a.awaitAnswers()
 }
 

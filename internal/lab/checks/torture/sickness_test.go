@@ -46,6 +46,10 @@ func TestTortureCatchesAGatewayThatIsLeftWithoutService(t *testing.T) {
 		File: "client/fastlane/transport.go",
 		Old:  "if !suspect || tooSoon {",
 		New:  "if true || !suspect || tooSoon {",
+	}, mutant.Edit{
+		File: "client/fastlane/keeper.go",
+		Old:  "k.ticket != nil && k.areOpensInVain\n",
+		New:  "false\n",
 	})
 	const flags = "--seed 1 --relays 0 --stores 0 --once --duration 10m --faults udp-blocked"
 	expectViolation(t, runCommand(t, binary, flags), "P8", "timestamps for own")

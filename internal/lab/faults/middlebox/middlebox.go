@@ -131,8 +131,8 @@ func (b *Box) DropEvery(flows int) {
 // DropAnswersOver drops the backends' datagrams of more bytes, as a path with a wrong MTU does.
 func (b *Box) DropAnswersOver(bytes int) { b.maxAnswer.Store(int64(bytes)) }
 
-// Connections counts the TCP connections that there have been, and those that are still open.
-func (b *Box) Connections() (made, open int) {
+// OpenConnections counts the TCP connections, the dead ones included.
+func (b *Box) OpenConnections() (open int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, f := range b.flows {
@@ -140,7 +140,7 @@ func (b *Box) Connections() (made, open int) {
 			open++
 		}
 	}
-	return b.opened[TCP], open
+	return open
 }
 
 // open is called with the lock held.
