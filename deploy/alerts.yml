@@ -185,7 +185,9 @@ groups:
           summary: Since a recovery or a restore, deletions wait for an operator.
           runbook: docs/runbooks.md#meridiandeletionsheld
       - alert: MeridianCertificateExpiring
-        expr: meridian_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: >-
+          meridian_certificate_expiry_timestamp_seconds - time()
+          and meridian_certificate_renewal_due_timestamp_seconds < time()
         for: 0s
         labels: {severity: ticket}
         annotations:

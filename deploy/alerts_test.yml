@@ -284,3 +284,17 @@ tests:
             exp_annotations:
               summary: The frontend at near holds requests for 50.94ms at p99.
               runbook: docs/runbooks.md#meridianslowtimestamps
+  - name: a short-lived certificate is no alert until its renewal is due
+    interval: 1m
+    input_series:
+      - {series: 'meridian_certificate_expiry_timestamp_seconds{instance="a"}', values: 3600x60}
+      - {series: 'meridian_certificate_renewal_due_timestamp_seconds{instance="a"}', values: 2700x60}
+    alert_rule_test:
+      - {alertname: MeridianCertificateExpiring, eval_time: 40m}
+      - alertname: MeridianCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: The certificate of a expires in 10m 0s.
+              runbook: docs/runbooks.md#meridiancertificateexpiring

@@ -124,7 +124,7 @@ func TestStatusWarnsOfAnExpiringAuthorityUntilEveryServerHasLeftIt(t *testing.T)
 	t.Parallel()
 	root := (*companyCert)(nil).authority(t, "Root", 2*year)
 	s, _ := startCompanyCluster(t, root.authority(t, "Issuing", 5*24*time.Hour))
-	const why = "expires within two weeks, together with the authority CN=Issuing"
+	const why = "expires soon, together with the authority CN=Issuing"
 	s.shows("cert show certs/s", "the authority CN=Issuing expires then")
 	s.shows("status", `certificate of member a, and of relay \S+, and of node \d+ `+why)
 

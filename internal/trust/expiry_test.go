@@ -19,11 +19,11 @@ func TestAChainLastsAsLongAsItsShortestLinkAndOneChainIsEnough(t *testing.T) {
 	byOldIssuer := []*x509.Certificate{leaf, until("old issuing", 20), until("root", 90)}
 	byNew := []*x509.Certificate{leaf, until("issuing", 60), until("root", 90)}
 	for want, chains := range map[Expiry][][]*x509.Certificate{
-		{time.Unix(10, 0), "CN=old root"}:    {byOldRoot},
-		{time.Unix(20, 0), "CN=old issuing"}: {byOldIssuer, byOldRoot},
-		{time.Unix(50, 0), ""}:               {byOldRoot, byNew},
+		{At: time.Unix(10, 0), Authority: "CN=old root"}:    {byOldRoot},
+		{At: time.Unix(20, 0), Authority: "CN=old issuing"}: {byOldIssuer, byOldRoot},
+		{At: time.Unix(50, 0), Authority: ""}:               {byOldRoot, byNew},
 	} {
-		if got := ExpiryOf(chains); got != want {
+		if got := ExpiryOf(chains); got.At != want.At || got.Authority != want.Authority {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	}
@@ -43,4 +43,29 @@ func TestAnAuthorityIssuesNothingThatOutlastsIt(t *testing.T) {
 			t.Errorf("an expired authority gives %v", err)
 		}
 	})
+}
+
+func TestARenewalFallsDueByTheLifetimeOfEachLink(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Now()
+	lasting := func(name string, lifetime time.Duration) *x509.Certificate {
+		subject := pkix.Name{CommonName: name}
+		return &x509.Certificate{Subject: subject, NotBefore: now, NotAfter: now.Add(lifetime)}
+	}
+	old := lasting("old", 10*day)
+	old.NotBefore = now.Add(-1000 * day)
+	for name, c := range map[string]struct {
+		chain []*x509.Certificate
+		want  Renewal
+	}{
+		"a year": {[]*x509.Certificate{lasting("", 365*day)}, Renewal{now.Add(351 * day), ""}},
+		"8 days": {[]*x509.Certificate{lasting("", 8*day)}, Renewal{now.Add(6 * day), ""}},
+		"an old authority": {
+			[]*x509.Certificate{lasting("", day), old}, Renewal{now.Add(-4 * day), "CN=old"},
+		},
+	} {
+		if got := ExpiryOf([][]*x509.Certificate{c.chain}).Renewal; got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
 }

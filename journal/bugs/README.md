@@ -516,6 +516,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 
 ## Certificates and revocation
 
+- [short-lived-certificates-block-restarts](short-lived-certificates-block-restarts.md): with certificates of 7 days, the cluster was DEGRADED for good.
 - [empty-member-forwards-revoked-admin](empty-member-forwards-revoked-admin.md): the leader acted for a revoked admin, through a member with an empty disk.
 - [authority-lost-in-power-cut](authority-lost-in-power-cut.md): a power cut after `cert ca` lost the authority's key.
 - [cert-issue-overwrites-other-role](cert-issue-overwrites-other-role.md): `cert issue` destroyed another role's key without asking.

@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// certificateWarningTime is how long before a certificate expires the warning begins.
-	certificateWarningTime = 14 * 24 * time.Hour
 	// A server's certificate is looked at again after recheckCertificate, and sooner if it is
 	// expiring, since an operator is then waiting to see that the renewal has worked.
 	recheckCertificate = 10 * time.Minute
@@ -34,7 +32,7 @@ const (
 )
 
 func isExpiring(expiry trust.Expiry, now time.Time) bool {
-	return !expiry.At.IsZero() && expiry.At.Sub(now) < certificateWarningTime
+	return !expiry.At.IsZero() && now.After(expiry.Renewal.Due)
 }
 
 // certificateCache knows when the certificates of relays and storage nodes expire. It makes new
@@ -81,10 +79,12 @@ func (c *certificateCache) look(dialer port.Dialer, addr string) error {
 		seen.expiry = trust.ExpiryOf(trust.TLSOf(conn).ConnectionState().VerifiedChains)
 		conn.Close()
 	}
-	seen.recheckAt = dialer.Machine.Now() + recheckCertificate
-	if err != nil || isExpiring(seen.expiry, dialer.Machine.Wall()) {
-		seen.recheckAt = dialer.Machine.Now() + recheckExpiring
+	wait := recheckExpiring
+	if err == nil {
+		untilDue := seen.expiry.Renewal.Due.Sub(dialer.Machine.Wall())
+		wait = max(wait, min(untilDue, recheckCertificate))
 	}
+	seen.recheckAt = dialer.Machine.Now() + wait
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.byAddr[addr] = seen
@@ -156,8 +156,8 @@ func (o *Overview) expiring(now time.Time) (holders, authorities []string) {
 			about("node", slices.Sorted(maps.Keys(c.ExpiringNodes)), "%s"))
 	}
 	for _, expiry := range expiries {
-		if expiry.Authority != "" {
-			authorities = append(authorities, expiry.Authority)
+		if authority := expiry.Renewal.Authority; authority != "" {
+			authorities = append(authorities, authority)
 		}
 	}
 	slices.Sort(authorities)
@@ -170,8 +170,7 @@ func certificatesExpiring(o *Overview, now time.Time) string {
 	if len(holders) == 0 {
 		return ""
 	}
-	text := fmt.Sprintf("the certificate of %s expires within two weeks",
-		strings.Join(holders, ", and of "))
+	text := fmt.Sprintf("the certificate of %s expires soon", strings.Join(holders, ", and of "))
 	if len(authorities) > 0 {
 		text += ", together with the " + words.List("authority", authorities)
 	}

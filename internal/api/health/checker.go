@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,8 @@ type Status struct {
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 	// ExpiresWithAuthority names the authority, if it is that which expires first.
 	ExpiresWithAuthority string `json:"expires_with_authority,omitempty"`
+	// CertificateRenewal says when the warning of that expiry begins.
+	CertificateRenewal trust.Renewal `json:"certificate_renewal,omitzero"`
 	// CertificateRefused says why the member keeps its previous certificate, despite new files.
 	CertificateRefused string `json:"certificate_refused,omitempty"`
 	// LogFailing says that the member's log takes no lines, so that it can audit no action.
@@ -86,7 +89,9 @@ func (s *Status) fence() leadership.Fence {
 }
 
 func (s *Status) certificateExpiry() trust.Expiry {
-	return trust.Expiry{At: s.CertificateExpires, Authority: s.ExpiresWithAuthority}
+	expiry := trust.Expiry{At: s.CertificateExpires, Authority: s.ExpiresWithAuthority}
+	expiry.Renewal = cmp.Or(s.CertificateRenewal, trust.RenewalBefore(expiry))
+	return expiry
 }
 
 // Status returns this member's own status.
@@ -95,6 +100,7 @@ func (ch *Checker) Status() Status {
 	expiry := ch.dialer.Identity.Expiry()
 	status.CertificateExpires = expiry.At
 	status.ExpiresWithAuthority = expiry.Authority
+	status.CertificateRenewal = expiry.Renewal
 	if err := ch.dialer.Identity.Refusal(); err != nil {
 		status.CertificateRefused = err.Error()
 	}
