@@ -47,6 +47,19 @@ with its session's ID as a sign that datagrams get through.
 | A CheckIn that is lost takes its hold with it, where TCP would have repeated it. | A RosterPage is sent only once the hold has been noted, and the gateway repeats until it has one. |
 | A suspended certificate may become good again. | A revoked grant is never reused. |
 
+## A revocation was a fleet's start
+
+In the design a Notice only named a new version of the list, and the gateway then applied anew. We had
+not multiplied that by the fleet. With 10,000 gateways, four relays and four cores for the servers, one
+revocation of a name that nobody had caused 14 connections a gateway, and waits of 11 s. The applications were
+spread over 8 s, so a revoked member was also believed for that long, where a long poll had taken one round trip.
+
+An errand for the list would have been 30,000 requests at once, with paging and retries. Instead the Notice
+carries the added entries, and the version to which they were added. A gateway that has that version takes them
+as the member's word, and one that has lost a Notice applies as before. That run then made 0.005 to 0.011
+connections a gateway, and its longest wait was 52 to 65 ms, all of it the generator's own lag. Both figures
+are from a crowded machine. A member's new certificate still makes the whole fleet apply.
+
 ## Sharing the table
 
 A fixed limit for an identity would be wrong, since a whole fleet may have one certificate. So an

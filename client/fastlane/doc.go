@@ -56,9 +56,9 @@
 // A Result with the serial 0 says for how many milliseconds (2) lookups are queued. For the next 2
 // s, the caller adds three times that to the 100 ms after which it may repeat a lookup elsewhere.
 //
-// A relay that sets bit 9 takes a Lookup whose first key is a ticket: the IDs, of 8 bytes each, of
-// the caller's sessions with up to nine members, and 16 random bytes. One must be with the leader.
-// The routes are then followed by a tag,
+// A relay that sets bit 9 takes a Lookup whose first key is a lookup ticket, which opens no
+// session: the IDs, of 8 bytes each, of the caller's sessions with up to nine members, and 16
+// random bytes. One must be with the leader. The routes are then followed by a tag,
 // which is the first 16 bytes of the HMAC-SHA256 of the body's length, the body, the answer's first
 // byte and the routes. Its key is 32 bytes from the TLS exporter of the session with the leader,
 // with the label "EXPORTER-meridian-lookups-1", and is empty in plaintext. If the tag is wrong or
