@@ -14,7 +14,7 @@ All processes shared one table in memory. Each answer was checked against what a
 - A route from `Router.Refresh` holds its key, and neither the key's version nor the range's epoch has gone back. Keys had 4 to 3,000 bytes, and a tenth of the calls were cancelled within 3 ms.
 - Ten accounts in different ranges sum to zero, and a counter has each acknowledged commit once.
 
-Planted errors were caught: a repeated timestamp, a cached route, and half a transfer.
+Planted errors were caught: a cached route, half a transfer, and a repeated timestamp.
 
 ## Lookups as datagrams, at be9a5364
 
@@ -62,6 +62,10 @@ These runs had no TLS, since only such gateways used tickets then. No answer of 
 
 The packages for tickets, openings and admissions were read for reused keys and nonces, replays, amplification, unbounded memory, and a contact that lies. Nothing was found. That was
 a reading only: the client's side under TLS had not been merged.
+
+**Under TLS, at dacf7cb3,** no answer of 101,000 was wrong. Timestamps waited at most 617 ms through a crash of all frontends, the renewal of the members' and the relay's certificates,
+the revocation of two old ones, and a frozen leader. A revoked gateway got nothing from a second after the command on. One lookup took 4.8 s during the renewal, and lookups behind a relay
+alone took 12 s. That commit has a fallback for lost large datagrams, but in the same case as above **lookups still took 3 to 4 s, and at least one had no answer in 22 s.**
 
 ## Recoveries and moving in, at dca331d7
 
