@@ -218,7 +218,7 @@ func (c *Client) spreadFor(link *fastlane.Link) time.Duration {
 	if f == nil {
 		return 0
 	}
-	return c.gateway.ConnectSpread(f, link.IsInTrouble())
+	return c.gateway.ConnectSpread(f, link.IsInTrouble(), c.caller.HearsDatagrams())
 }
 
 // linkChanged is called with a nil error when a session opens or replaces another, and otherwise

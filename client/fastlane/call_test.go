@@ -15,7 +15,7 @@ import (
 )
 
 // linkTo opens a link to a frontend that takes calls, and hands each of its frames to serve.
-func linkTo(t *testing.T, caller Caller, serve func(*Session, Frame)) *Link {
+func linkTo(t *testing.T, caller *Caller, serve func(*Session, Frame)) *Link {
 	caller.MakesCalls = true
 	caller.MaxBackoff = time.Hour
 	caller.CheckCluster = func(uint64) error { return nil }
@@ -49,7 +49,7 @@ func TestCallsShareASession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		long := bytes.Repeat([]byte("0123456789\n"), 100_000)
 		var cancelled atomic.Uint64
-		link := linkTo(t, Caller{Receive: func(*Link, Frame) {}}, func(s *Session, f Frame) {
+		link := linkTo(t, &Caller{Receive: func(*Link, Frame) {}}, func(s *Session, f Frame) {
 			header := http.Header{"Meridian-Cluster": {"7"}, "Location": {"elsewhere"}}
 			switch request, _ := ParseCall(t.Context(), f); {
 			case f.Kind == Cancel:
@@ -112,7 +112,7 @@ func TestASessionCarriesOnlyCallsUntilItIsAdmitted(t *testing.T) {
 					}
 				},
 			}
-			link := linkTo(t, caller, func(s *Session, f Frame) {
+			link := linkTo(t, &caller, func(s *Session, f Frame) {
 				s.SendInline(Frame{Kind: Answer})
 				s.WriteResult(f.Serial, AppendResult(nil, http.StatusOK, nil, nil))
 			})

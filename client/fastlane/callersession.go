@@ -144,6 +144,7 @@ func (s *CallerSession) Doubt() {
 	}
 	now := time.Now()
 	s.probedAt.Store(&now)
+	s.link.caller.lateness.note(0, !s.HasConnection())
 	s.probe()
 	s.link.wakeBy(now.Add(s.probeWait()))
 }
@@ -151,9 +152,9 @@ func (s *CallerSession) Doubt() {
 func (s *CallerSession) probeWait() time.Duration {
 	wait := max(minProbeWait, min(2*time.Duration(s.roundTrip.Load()), s.link.caller.MaxBackoff))
 	if s.HasConnection() {
-		return 3 * wait // Its probe waits behind the Asks that the frontend is pacing.
+		wait *= 3 // Its probe waits behind the Asks that the frontend is pacing.
 	}
-	return wait
+	return s.link.caller.lateness.stretch(wait)
 }
 
 // probe sends a request that the frontend answers by itself.
@@ -166,8 +167,9 @@ func (s *CallerSession) probe() {
 }
 
 func (s *CallerSession) clearDoubt() {
-	if s.probedAt.Load() != nil {
+	if probedAt := s.probedAt.Load(); probedAt != nil {
 		s.probedAt.Store(nil)
+		s.link.caller.lateness.note(time.Since(*probedAt), !s.HasConnection())
 	}
 }
 

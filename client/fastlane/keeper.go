@@ -32,6 +32,9 @@ const (
 	// While a connection serves, Opens only test whether UDP has been mended, and are this many
 	// times rarer.
 	calmFactor = 8
+	// A link's first Opens wait this many times longer. A whole fleet may be starting, whose size
+	// it does not know yet, and a frontend takes 0.25 s for the Opens of 10,000 gateways.
+	firstOpenFactor = 4
 )
 
 var errNoTicketLeft = errors.New("the session's ticket is no longer good")
@@ -55,6 +58,10 @@ type keeper struct {
 	tryAt time.Time
 	// areOpensInVain says that they have been refused, have bounced, or have long had no answer.
 	areOpensInVain bool
+	// hasLastBounced says that the last Open has found nobody there, so that its flow is sound.
+	hasLastBounced bool
+	// hasOpened says that the link has had a session, and wasTicketed what kind the last one was.
+	hasOpened, wasTicketed bool
 
 	// attempt is a connection that has had no Welcome yet, or nil.
 	attempt *attempt
@@ -75,6 +82,9 @@ func (k *keeper) step() {
 	defer k.mu.Unlock()
 	l.mu.Lock()
 	l.timer.Stop()
+	if !l.stepAt.IsZero() {
+		l.caller.lateness.note(time.Since(l.stepAt), false)
+	}
 	l.stepAt = time.Time{}
 	refused := l.refused
 	hasBounced := l.hasBounced
@@ -99,9 +109,13 @@ func (k *keeper) step() {
 	}
 	isTroubled := k.noteTrouble(now)
 	k.areOpensInVain = k.areOpensInVain || refused != nil || hasBounced
+	k.hasLastBounced = k.hasLastBounced || hasBounced
 	if hasBounced && l.Session() == nil && !l.Failed() {
 		l.publish(nil, errBounced)
 	}
+	// A frontend that is dead may return at any moment, and must then meet Opens and no handshakes.
+	// So the link connects there only just after a bounce, in case that is a firewall's.
+	mayHaveReturned := k.ticket != nil && k.wasTicketed && k.hasLastBounced && !hasBounced
 	if !isAdmitting && (isTroubled || k.lacksTicketed()) {
 		k.try(now, isTroubled)
 	}
@@ -114,7 +128,9 @@ func (k *keeper) step() {
 		l.settleDemand(nil)
 		isDemanded = false
 	}
-	k.seekConnection(now, needsConnection || isDemanded)
+	if !needsConnection || !mayHaveReturned {
+		k.seekConnection(now, needsConnection || isDemanded)
+	}
 	k.reportIfLate(now)
 }
 
@@ -153,6 +169,7 @@ func (k *keeper) restartTries() {
 	k.tries = 0
 	k.tryAt = time.Time{}
 	k.areOpensInVain = false
+	k.hasLastBounced = false
 }
 
 // lacksTicketed says whether the link has a ticket, and no session that it has opened.
@@ -208,6 +225,8 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 	}
 	if k.ticket != nil {
 		isAside := k.tries == firstTryAside || k.tries%asideEvery == firstTryConnect
+		isAside = isAside && !k.hasLastBounced
+		k.hasLastBounced = false
 		// A goroutine can wait for long in a busy process, and the try would then fail unsent.
 		if _, err := netip.ParseAddrPort(l.Addr); err == nil && !isAside {
 			l.sendOpens(k.ticket, k.tries, false)
@@ -221,12 +240,14 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 	gap := minProbeWait
 	if s != nil {
 		gap = s.probeWait()
+	} else if !k.hasOpened {
+		gap *= firstOpenFactor
 	}
 	longest := l.caller.MaxBackoff
 	if !isTroubled {
 		longest *= calmFactor
 	}
-	gap = min(gap<<min(k.tries, calmFactor), longest)
+	gap = l.caller.lateness.stretch(min(gap<<min(k.tries, calmFactor), longest))
 	if k.tries >= firstTryConnect {
 		gap -= rand.N(gap / 2) // A fleet has lost the frontend together.
 	}
@@ -304,6 +325,7 @@ func (k *keeper) dropTicketed(why error) {
 	}
 	k.ticketed.endFor(why)
 	k.ticketed = nil
+	k.wasTicketed = k.link.connected.Load() == nil
 	k.link.publish(k.link.connected.Load(), why)
 	k.link.Wake()
 }
@@ -329,6 +351,9 @@ func (k *keeper) ticketedOpened(s *CallerSession, refusal error) {
 		return
 	}
 	k.ticketed = s
+	k.hasOpened = true
+	k.wasTicketed = true
+	k.hasLastBounced = false
 	k.troubledAt = time.Time{}
 	l.publish(s, nil)
 	if old != nil {
@@ -365,7 +390,9 @@ func (k *keeper) connectionAdmitted(s *CallerSession) {
 	if k.ticket != nil && !s.Certificate().Equal(k.ticket.Certificate) {
 		l.caller.Tickets.Refused(l.Addr, k.ticket)
 	}
+	k.hasOpened = true
 	if k.ticketed == nil {
+		k.wasTicketed = false
 		k.troubledAt = time.Time{}
 		l.publish(s, nil)
 	}

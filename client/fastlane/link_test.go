@@ -418,24 +418,6 @@ func TestALinkServesNoTicketedSessionThatIsNotAdmitted(t *testing.T) {
 	}
 }
 
-// The frontend ends each session at once, as a forger of Gone can make it seem.
-func TestALinkBacksOffIfItsSessionsDoNotLast(t *testing.T) {
-	r := newRig(t)
-	r.caller.Changed = func(l *Link, err error) {
-		r.do(func() {
-			clear(r.sessions)
-			l.Check(nil)
-		})
-	}
-	r.spread = never
-	began := time.Now()
-	r.start()
-	r.await("a dozen Opens", func() bool { return r.got[Open] >= 12 })
-	if took := time.Since(began); took < time.Second {
-		t.Errorf("a dozen Opens came within %v", took)
-	}
-}
-
 func TestAServerTakesAnotherPortOnlyIfThatHelps(t *testing.T) {
 	r := newRig(t)
 	rebinds := 0

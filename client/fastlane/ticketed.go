@@ -227,6 +227,7 @@ func (l *Link) takeOutcome(f Frame) (isOurs bool) {
 	if o.socket != nil {
 		_ = o.socket.SetReadDeadline(time.Time{})
 	}
+	l.caller.lateness.note(time.Since(o.sentAt), true)
 	l.caller.Tickets.Heard(l.Addr, o.ticket, terms.Revocations, o.sentAt)
 	go l.admitTicketed(l.newTicketed(session, o), terms.Cluster)
 	return true
@@ -250,15 +251,21 @@ func (l *Link) admitTicketed(s *CallerSession, cluster uint64) {
 	// The frontend keeps a session only briefly until it has heard from it, and admission may take
 	// seconds.
 	s.ping()
-	s.LocalHost = localHostFor(s.To)
+	s.LocalHost = l.caller.localHostFor(s.To)
 	l.keeper.ticketedOpened(s, l.admit(l.life, s, cluster))
 }
 
-// localHostFor asks the kernel from which address it would send to another. Nothing is sent.
-func localHostFor(to netip.AddrPort) (host string) {
-	if socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to)); err == nil {
-		host, _, _ = net.SplitHostPort(socket.LocalAddr().String())
-		socket.Close()
+// localHostFor asks the kernel, once, from which address it would send to a frontend.
+func (c *Caller) localHostFor(to netip.AddrPort) string {
+	if known := c.localHost.Load(); known != nil {
+		return *known
 	}
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
+	if err != nil {
+		return ""
+	}
+	defer socket.Close()
+	host, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+	c.localHost.Store(&host)
 	return host
 }

@@ -170,18 +170,18 @@ func (f *Frontend) IsListedDown() bool { return f.listed && f.listing.Down }
 func (n Fleet) ConnectSpread() time.Duration { return 4 * n.TurnGap() }
 
 // ConnectSpread is the time over which gateways should spread their TCP connections to a frontend.
-// isInTrouble says that it has failed, or does not answer.
-func (g *Gateway[T]) ConnectSpread(f *Frontend, isInTrouble bool) time.Duration {
+// isInTrouble says that it has failed, or does not answer. hearsDatagrams says that some do answer.
+func (g *Gateway[T]) ConnectSpread(f *Frontend, isInTrouble, hearsDatagrams bool) time.Duration {
 	spread := g.Fleet().ConnectSpread()
 	current := g.choice.current
 	switch {
 	case !f.member && !isInTrouble:
 		return 0 // Only a part of the fleet uses each relay.
-	case current == nil:
-		return spread
-	case f == current && g.IsStalled():
+	case f == current && g.IsStalled() && !hearsDatagrams:
 		// This may be the gateway's only way, as when its UDP has been blocked.
 		return spread / hopeFactor
+	case current == nil || f == current:
+		return spread
 	case f.IsListedDown() || g.IsStalled():
 		// The frontend is probably down, and should not meet handshakes when it returns.
 		return spread * hopeFactor

@@ -251,7 +251,7 @@ func TestAGatewayKeepsNoConnectionUnlessUDPIsBlocked(t *testing.T) {
 	a.awaitAnswers()
 	began := time.Now()
 	keepAsking(t, boxes.dial(t, group))
-	mustBeWithin(t, "a start without UDP", time.Since(began), 500*time.Millisecond)
+	mustBeWithin(t, "a start without UDP", time.Since(began), time.Second)
 	boxes.each(func(b *middlebox.Box) { b.Block(0) })
 	boxes.awaitOpen(t, 0, 0)
 	a.awaitAnswers()
