@@ -218,7 +218,11 @@ func (c *Client) spreadFor(link *fastlane.Link) time.Duration {
 	if f == nil {
 		return 0
 	}
-	return c.gateway.ConnectSpread(f, link.IsInTrouble(), c.caller.HearsDatagrams())
+	spread := c.gateway.ConnectSpread(f, link.IsInTrouble(), c.caller.HearsDatagrams())
+	if c.wallet != nil {
+		spread = max(spread, c.wallet.Crowding())
+	}
+	return spread
 }
 
 // linkChanged is called with a nil error when a session opens or replaces another, and otherwise

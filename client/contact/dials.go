@@ -14,7 +14,6 @@ import (
 	"net"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
@@ -54,6 +53,14 @@ type contactConn struct {
 
 func (c *contactConn) hasShown(addr string, chain [][]byte) bool {
 	return addr == c.addr && len(chain) > 0 && bytes.Equal(chain[0], c.certificate.Raw)
+}
+
+// Crowding is the span over which the gateway should spread any further handshakes. A gateway that
+// has just queued for its contact is probably starting with a fleet that no roster counts yet.
+func (w *Wallet) Crowding() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return 2 * max(time.Until(w.crowdedUntil), 0)
 }
 
 // outwaitOwnLag waits for as long as this process is short of processors, as one that starts often
@@ -184,16 +191,17 @@ func (w *Wallet) forgetWhenEnded(c *contactConn) {
 	w.contacts = slices.DeleteFunc(w.contacts, func(other *contactConn) bool { return other == c })
 }
 
-// heardConn calls heard whenever bytes have come.
+// heardConn calls heard with the first bytes that come.
 type heardConn struct {
 	net.Conn
-	heard func()
+	heard func([]byte)
 }
 
-func (c heardConn) Read(b []byte) (int, error) {
+func (c *heardConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if n > 0 {
-		c.heard()
+	if n > 0 && c.heard != nil {
+		c.heard(b[:n])
+		c.heard = nil
 	}
 	return n, err
 }
@@ -210,7 +218,11 @@ func (w *Wallet) shakeHands(ctx context.Context, addr string, turn *dial) (*cont
 		return nil, err
 	}
 	w.noteProgress(turn, false)
-	tcp = heardConn{tcp, sync.OnceFunc(func() { w.noteProgress(turn, true) })}
+	isQueued := false
+	tcp = &heardConn{Conn: tcp, heard: func(first []byte) {
+		isQueued = bytes.HasPrefix(first, []byte(admission.QueuedAlert))
+		w.noteProgress(turn, true)
+	}}
 	c := &contactConn{addr: addr, own: new(tls.Certificate)}
 	conn, err := w.config.Secure(ctx, tcp, addr, w.tlsFor(c))
 	if err != nil {
@@ -218,6 +230,11 @@ func (w *Wallet) shakeHands(ctx context.Context, addr string, turn *dial) (*cont
 	}
 	c.certificate = conn.ConnectionState().PeerCertificates[0]
 	c.patience = max(minPatience, time.Since(began))
+	if isQueued && c.patience > minPatience {
+		w.mu.Lock()
+		w.crowdedUntil = time.Now().Add(queuedPatience + 2*time.Since(began))
+		w.mu.Unlock()
+	}
 	c.Conn = NewConn(conn, admission.MaxAnswer, idleTime)
 	return c, nil
 }

@@ -61,6 +61,8 @@ type Wallet struct {
 	hasAdmission bool
 	// expectsOld is set if the first contact was of release 0.2.0. The rest probably are too.
 	expectsOld bool
+	// crowdedUntil is for Crowding.
+	crowdedUntil time.Time
 	// news is closed and replaced whenever any of this has changed.
 	news chan struct{}
 }
@@ -166,8 +168,10 @@ func (w *Wallet) For(addr string) (*fastlane.HeldTicket, error) {
 	case time.Now().Before(e.retryAt):
 		return nil, e.failure
 	}
-	// A frontend that returns is wanted by the whole fleet.
-	w.need(need{addr: addr, asksItself: e.failures > 0, isSpread: e.failures > 0})
+	// A frontend that returns is wanted by the whole fleet. One that is only busy can be asked
+	// through any other.
+	hasFailed := e.failure != nil && !errors.Is(e.failure, fastlane.ErrBusy)
+	w.need(need{addr: addr, asksItself: hasFailed, isSpread: hasFailed})
 	return nil, e.failure
 }
 

@@ -30,9 +30,6 @@ import (
 )
 
 const (
-	// admissionCost estimates the processor time for checking a signature, a key agreement, a key
-	// for proofs, and the messages.
-	admissionCost = 250 * time.Microsecond
 	// maxOpen is how many applications one connection may have open. A contact's connection may
 	// have maxWaiting, since it speaks for many gateways, and asks for no other frontend.
 	maxOpen = 4
@@ -185,9 +182,8 @@ func (d *Desk) takePlace(from *caller, isForwarded bool, change int) bool {
 func (d *Desk) answer(
 	ctx context.Context, from *caller, m admission.Message, request admission.Request,
 ) error {
-	work := workgate.Work{
-		Class: workgate.Admissions, Owner: trust.Owner{Caller: from.Caller}, Cost: admissionCost,
-	}
+	work := workgate.Work{Class: workgate.Admissions, Cost: workgate.AdmissionCost}
+	work.Owner.Caller = from.Caller
 	if err := d.gate.Await(ctx, work); err != nil {
 		return err
 	}

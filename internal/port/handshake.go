@@ -51,6 +51,8 @@ type handshakeConn struct {
 	intake  *intake
 	claim   claim
 	hasTurn bool
+	// applicants is the port's.
+	applicants *applicants
 }
 
 // pacedTLS makes the handshakes of a configuration from trust.Identity.ServerTLS wait for their
@@ -74,6 +76,7 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 		return tcp, nil
 	}
 	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes, intake: p.intake}
+	paced.applicants = p.applicants
 	paced.claim.deadline = deadline
 	if from, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
 		paced.claim.host = from.AddrPort().Addr()
@@ -91,11 +94,11 @@ func (c *handshakeConn) begin(hints []string) error {
 	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
 	deadline := c.claim.deadline
 	c.claim.deadline = deadline.Add(-timeToFinish)
-	if slices.Contains(hints, admission.Hint) && (c.turns.areTaken() || c.intake.isSlow()) {
-		_, _ = io.WriteString(c.accountedConn, admission.QueuedAlert) // The caller may have left.
-	}
 	var err error
-	if !c.claim.isMember && !slices.Contains(hints, staffHint) {
+	if c.applicants != nil && slices.Contains(hints, admission.Hint) {
+		err = c.applicants.enter(c)
+	}
+	if err == nil && !c.claim.isMember && !slices.Contains(hints, staffHint) {
 		err = c.intake.enter(c.claim.deadline)
 	}
 	if err == nil {

@@ -46,6 +46,8 @@ type Port struct {
 	handshakes *turns
 	// intake is nil unless PaceGateways has been called.
 	intake *intake
+	// applicants is nil unless GateApplicants has been called.
+	applicants *applicants
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
 	// refused is the listener of refuseCalls, which Serve starts.

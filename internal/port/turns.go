@@ -109,13 +109,6 @@ func (t *turns) take(c claim) error {
 	}
 }
 
-// areTaken says whether a handshake would have to wait now.
-func (t *turns) areTaken() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.free == 0
-}
-
 // release hands a turn on to the next handshake.
 func (t *turns) release() {
 	t.mu.Lock()

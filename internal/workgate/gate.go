@@ -27,27 +27,32 @@ const (
 	Endorsements
 	// LookupFrames are the fast lane's. They would wait for a second behind a storm of Lookups.
 	LookupFrames
-	// Admissions are for gateways that start (package contactdesk).
+	// Admissions are for gateways that start (package contactdesk), and Handshakes are those
+	// gateways' too. Work that has begun goes first.
 	Admissions
+	Handshakes
 	classCount
 )
 
 // weights says how classes that all have work waiting share the budget.
 var weights = [classCount]int{
 	Heartbeats: 64, Reports: 8, Lookups: 4, RouteChanges: 4, RoutePages: 1, Dashboard: 1,
-	Endorsements: 1, LookupFrames: 8, Admissions: 4,
+	Endorsements: 1, LookupFrames: 8, Admissions: 8, Handshakes: 1,
 }
 
 func (c Class) String() string {
 	return [...]string{
 		"heartbeats", "reports", "lookups", "route_changes", "route_pages", "dashboard",
-		"endorsements", "lookup_frames", "admissions",
+		"endorsements", "lookup_frames", "admissions", "handshakes",
 	}[c]
 }
 
 const (
 	// RetryAfter is how long a caller that was refused should stay away.
 	RetryAfter = fastlane.RetryAfter
+	// AdmissionCost is that of checking a signature, a key agreement, a key for proofs, and the
+	// messages.
+	AdmissionCost = 250 * time.Microsecond
 	// One identity's waiting work in one class may take maxOwnBacklog of the budget. Once all of a
 	// class's takes maxClassBacklog, only identities that have none may add to it. A caller thus
 	// waits for less than the 3 s or 4 s after which clients give up.

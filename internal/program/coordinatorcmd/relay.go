@@ -132,6 +132,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	d.TakeLookups(gate, func(lookup *frontend.Lookup) { forwarder.RelayLookUp(d.Relays(), lookup) })
 	startFeed(ctx, feedserver.Config{Dialer: dialer, Gate: gate}, group, d)
 	desk := contactdesk.New(m, id, gate, d, revoked.RelaysWord(d.SetRevocations))
+	p.GateApplicants(gate)
 	go desk.Serve(p.Magic(admission.Magic))
 	go d.Serve(p.LightMagic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
