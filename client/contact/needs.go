@@ -24,7 +24,7 @@ type need struct {
 	// for its connection.
 	asksItself bool
 	// isSpread says that the whole fleet may have this need at the same moment. It then waits for
-	// a random time, and at least for pause.
+	// pause, and a random time more.
 	isSpread bool
 	pause    time.Duration
 	// renews asks for a new ticket, and wantsMembers for every member's answer.
@@ -105,7 +105,7 @@ func (e *entry) noteFailure(err error) {
 // is nil unless it has one already.
 func (w *Wallet) meet(n *need, turn *dial) error {
 	if n.isSpread {
-		pause, cancel := context.WithTimeout(n.ctx, max(n.pause, rand.N(w.config.Spread()+1)))
+		pause, cancel := context.WithTimeout(n.ctx, n.pause+rand.N(w.config.Spread()+1))
 		<-pause.Done()
 		cancel()
 	}
@@ -165,7 +165,7 @@ func (w *Wallet) apply(c *contactConn, request admission.Request) *application {
 	a := &application{contact: c, request: request, refused: map[string]error{}}
 	if !w.hasAdmission {
 		a.request.Members = true
-		a.request.Relays = !w.config.IsPinned
+		a.request.Relays = !w.config.IsPinned && !w.putsRelaysOff()
 	}
 	c.pending++
 	go w.send(a)

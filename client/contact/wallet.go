@@ -9,6 +9,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,8 +62,9 @@ type Wallet struct {
 	hasAdmission bool
 	// expectsOld is set if the first contact was of release 0.2.0. The rest probably are too.
 	expectsOld bool
-	// crowdedUntil is for Crowding.
+	// crowdedUntil is for Crowding, and isAtMember says that the queue was a member's.
 	crowdedUntil time.Time
+	isAtMember   bool
 	// news is closed and replaced whenever any of this has changed.
 	news chan struct{}
 }
@@ -171,9 +173,18 @@ func (w *Wallet) For(addr string) (*fastlane.HeldTicket, error) {
 	// A frontend that returns is wanted by the whole fleet. One that is only busy can be asked
 	// through any other.
 	hasFailed := e.failure != nil && !errors.Is(e.failure, fastlane.ErrBusy)
-	w.need(need{addr: addr, asksItself: hasFailed, isSpread: hasFailed})
+	n := need{addr: addr, asksItself: hasFailed, isSpread: hasFailed}
+	if w.hasAdmission && w.putsRelaysOff() && !slices.Contains(w.config.Seeds, addr) {
+		n.isSpread = true
+		n.pause = time.Until(w.crowdedUntil)
+	}
+	w.need(n)
 	return nil, e.failure
 }
+
+// putsRelaysOff is true while a fleet starts at the members. The relays' tickets and sessions cost
+// as much as all the rest, so gateways that still wait for their first timestamp go first.
+func (w *Wallet) putsRelaysOff() bool { return w.isAtMember && time.Now().Before(w.crowdedUntil) }
 
 func (w *Wallet) takesForOld(e *entry) bool { return e.isOld || (w.expectsOld && !e.isNew) }
 
