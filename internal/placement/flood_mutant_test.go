@@ -18,7 +18,7 @@ func TestRemovedRulesOfItemsAreCaught(t *testing.T) {
 			Says: "unconfirmed: got",
 		},
 		"later changes are confirmed too": {
-			File: "report.go", Old: "s.confirmedIn = 0", New: "",
+			File: "report.go", Old: "s.freshIn = 0", New: "",
 			Says: "after a stale report",
 		},
 	} {

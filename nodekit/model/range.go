@@ -52,13 +52,12 @@ type Replica struct {
 	Learner bool `json:"learner,omitempty"`
 	// Pending replicas are still being copied, or are far behind.
 	Pending bool `json:"pending,omitempty"`
+	// NodeIndex is for the coordinator's range map alone. It is the low bits of the index of this
+	// replica's range in its node's list. Here it fills what would otherwise be padding.
+	NodeIndex uint16 `json:"-"`
 	// DownSeconds is for how long the leader had not heard from the replica when it made the
 	// report. It is 0 if the replica is up.
 	DownSeconds uint32 `json:"down_seconds,omitempty"`
-
-	// NodeIndex is for the coordinator's range map alone. It is the index of this replica's range
-	// in its node's list, so that removing it from there needs no search.
-	NodeIndex uint32 `json:"-"`
 }
 
 // Down says whether the range's leader had stopped hearing from the replica.

@@ -59,6 +59,9 @@ func (a *arena[T]) get(s span) []T {
 }
 
 func (a *arena[T]) drop(s span) {
+	if s.len == 0 {
+		return
+	}
 	if a.free == nil {
 		a.free = make(map[uint32][]uint32)
 	}

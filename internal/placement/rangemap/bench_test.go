@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // flood is the reports of n ranges in the order of a flood: each node's in packs, the nodes taking
@@ -48,11 +46,11 @@ func flood(n int) (encoded []byte) {
 }
 
 func BenchmarkFlood(b *testing.B) {
-	for _, n := range []int{640_000, 2_000_000} {
+	for _, n := range []int{640_000, 4_000_000} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
 			reports := flood(n)
 			absorb := func(v *Map) {
-				model.Decode(reports, func(r Range) {
+				v.DecodeAhead(reports, func(r Range) {
 					r.Fresh = true
 					if v.Report(r) != nil {
 						b.Fatal("rejected")

@@ -37,7 +37,7 @@ func Build(parts iter.Seq[*Part], count int) (built *Map, leftOver []byte) {
 	built.pages = append(built.pages, new([slotsPerPage]slot)) // Slot 0 is never used.
 	for p := range parts {
 		if built.Len() == 0 {
-			built.slotOf = make(map[RangeID]slotID, len(p.fingerprints)*count)
+			built.index.reserve(len(p.fingerprints) * count)
 		}
 		built.join(p)
 		leftOver = append(leftOver, p.leftOver...)
@@ -93,9 +93,10 @@ func (p *Part) add(r *Range) {
 		start = p.keys.put(r.Start)
 	}
 	*p.slot(i) = slot{
-		id: r.ID, start: start, end: p.keys.put(r.End), replicas: p.replicas.put(r.Replicas),
-		epoch: r.Epoch, term: r.Term, leader: r.Leader, bytes: r.Bytes,
+		id: r.ID, start: start, end: p.keys.put(r.End),
+		epoch: r.Epoch, term: r.Term, leaderPlace: leaderPlaceOf(r), bytes: r.Bytes,
 	}
+	p.slot(i).setReplicas(p.replicas.put(r.Replicas))
 	p.fingerprints = append(p.fingerprints, r.Fingerprint())
 }
 
@@ -104,8 +105,9 @@ func (p *Part) leaveAllOver() {
 		s := p.slot(i)
 		r := Range{
 			ID: s.id, Start: p.keys.get(s.start), End: p.keys.get(s.end), Epoch: s.epoch,
-			Term: s.term, Leader: s.leader, Replicas: p.replicas.get(s.replicas), Bytes: s.bytes,
+			Term: s.term, Replicas: p.replicas.get(s.replicas()), Bytes: s.bytes,
 		}
+		r.Leader = s.leaderAmong(r.Replicas)
 		p.leftOver = r.Append(p.leftOver)
 	}
 }
@@ -126,11 +128,16 @@ func (m *Map) join(p *Part) {
 		s := p.slot(i)
 		s.start.at += keysAt
 		s.end.at += keysAt
-		s.replicas.at += replicasAt
+		s.replicasAt += replicasAt
 		slots = append(slots, first+slotID(i))
 	}
 	for some := range slices.Chunk(slots, PrefetchLen) {
-		m.prefetchIDs(some)
+		var ids [PrefetchLen]RangeID
+		var guesses [PrefetchLen]slotID
+		for i, at := range some {
+			ids[i] = m.slot(at).id
+		}
+		m.index.guess(ids[:len(some)], guesses[:]) // It serves only as a prefetch.
 		for _, at := range some {
 			if !m.appendSlot(at) {
 				r := m.rangeAt(at)
@@ -148,24 +155,16 @@ func (m *Map) join(p *Part) {
 	}
 }
 
-//go:noinline
-func (m *Map) prefetchIDs(slots []slotID) (sum slotID) {
-	for _, at := range slots {
-		sum += m.slotOf[m.slot(at).id]
-	}
-	return sum
-}
-
 // appendSlot enters a slot after all others, unless its ID or some of its keys are taken.
 func (m *Map) appendSlot(at slotID) bool {
 	s := m.slot(at)
-	if m.slotOf[s.id] != 0 || m.Len() >= maxRanges || !m.tiling.appendRange(s, at) {
+	if m.slotOf(s.id) != 0 || m.Len() >= maxRanges || !m.tiling.appendRange(s, at) {
 		return false
 	}
 	for m.lastSlot++; m.lastSlot < at; m.lastSlot++ {
 		m.free = append(m.free, m.lastSlot)
 	}
-	m.slotOf[s.id] = at
+	m.index.add(s.id, at)
 	m.restamp(at)
 	s.routeStamp = s.stamp
 	return true
@@ -174,14 +173,15 @@ func (m *Map) appendSlot(at slotID) bool {
 // listOnNodes is addToNodes and addToTotals, for a stale range whose replicas are in the arena.
 func (m *Map) listOnNodes(at slotID) {
 	s := m.slot(at)
-	r := Range{Leader: s.leader, Replicas: m.replicas.get(s.replicas), Bytes: s.bytes}
+	r := Range{Replicas: m.replicas.get(s.replicas()), Bytes: s.bytes}
+	r.Leader = s.leaderAmong(r.Replicas)
 	m.noteID(uint64(s.id))
 	m.totals.add(&r, +1)
 	m.sizeClasses[bits.Len64(uint64(r.Bytes))]++
 	for i, replica := range r.Replicas {
 		m.noteID(replica.ID)
 		n := m.nodeEntry(replica.Node)
-		r.Replicas[i].NodeIndex = uint32(len(n.slots))
+		r.Replicas[i].NodeIndex = uint16(len(n.slots))
 		n.slots = append(n.slots, at)
 		n.Totals.addReplica(&r, replica, +1)
 	}
@@ -194,7 +194,7 @@ func (m *Map) Adopt(built *Map) bool {
 		return false
 	}
 	m.tiling = built.tiling
-	m.slotOf = built.slotOf
+	m.index = built.index
 	m.pages = built.pages
 	m.lastSlot = built.lastSlot
 	m.free = built.free

@@ -72,7 +72,7 @@ func (m *Map) firstBucket(leader NodeID) bucketID {
 // isFresh says whether a range has been reported or confirmed in this term. It avoids Map.bucket,
 // which writes, so that Range and Scan stay read-only.
 func (m *Map) isFresh(s *slot) bool {
-	if s.freshIn == m.localTerm || s.confirmedIn == m.localTerm {
+	if s.freshIn == m.localTerm {
 		return true
 	}
 	b := &m.buckets[s.bucket/Buckets][s.bucket%Buckets]
@@ -83,7 +83,7 @@ func (m *Map) isFresh(s *slot) bool {
 // is so if the planner has asked for it, or if it has a replica that is not a healthy voter.
 func (m *Map) needsReview(s *slot) bool {
 	unsound := func(r Replica) bool { return r.Condition() != 0 }
-	return s.watched || slices.ContainsFunc(m.replicas.get(s.replicas), unsound)
+	return s.watched || slices.ContainsFunc(m.replicas.get(s.replicas()), unsound)
 }
 
 // enterBucket adds a slot to its leader's bucket. The slot must be filled in, and be in no bucket.
@@ -94,7 +94,8 @@ func (m *Map) enterBucket(at slotID) {
 
 func (m *Map) enterBucketAs(at slotID, fingerprint uint64) {
 	s := m.slot(at)
-	s.bucket = m.firstBucket(s.leader) + bucketID(model.BucketOf(s.id))
+	leader := s.leaderAmong(m.replicas.get(s.replicas()))
+	s.bucket = m.firstBucket(leader) + bucketID(model.BucketOf(s.id))
 	b := m.bucket(s.bucket)
 	s.bucketIndex = uint32(len(b.slots))
 	b.slots = append(b.slots, at)
@@ -170,7 +171,7 @@ func (m *Map) passToPlanner(b *bucket, s *slot, downSeconds map[NodeID]uint32) {
 	if !m.needsReview(s) {
 		return
 	}
-	replicas := m.replicas.get(s.replicas)
+	replicas := m.replicas.get(s.replicas())
 	for k, replica := range replicas {
 		if replica.Down() {
 			replicas[k].DownSeconds = max(downSeconds[replica.Node], 1)
@@ -203,7 +204,7 @@ func (m *Map) LastConfirmed() (at time.Duration, ok bool) { return m.confirmedAt
 // Watch asks for a stale range to be returned by TakeChanged once it is fresh. Without that, a
 // confirmation passes on only the ranges that have a replica which is not a healthy voter.
 func (m *Map) Watch(id RangeID) {
-	at := m.slotOf[id]
+	at := m.slotOf(id)
 	if at == 0 || m.isFresh(m.slot(at)) {
 		return
 	}

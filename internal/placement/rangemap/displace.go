@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// This file has the read-only questions with which package placement decides whether to believe a
-// report, before it lets the report change the map.
+// This file has the questions with which package placement decides whether to believe a report,
+// before it lets the report change the map. They change no route, but only one may run at a time.
 
 // Displaced returns the routes that a report would replace, without changing anything. It returns
 // an error if the report is stale, or would replace more than limit routes.
@@ -20,13 +20,13 @@ func (m *Map) Displaced(r *Range, limit int) (displaced []Range, err error) {
 			return displaced, nil
 		}
 	}
-	for p, ok := m.tiling.seek(r.Start), true; ok; p, ok = m.tiling.nextBefore(p, r.End) {
+	for p, ok := m.tiling.seekNear(r.Start), true; ok; p, ok = m.tiling.nextBefore(p, r.End) {
 		t := m.tiling.tile(p)
 		if err := m.mayReplace(r, t); err != nil {
 			return nil, err
 		}
-		if t.slot != 0 && m.slot(t.slot).id != r.ID {
-			displaced = append(displaced, m.rangeAt(t.slot))
+		if t.slot() != 0 && m.slot(t.slot()).id != r.ID {
+			displaced = append(displaced, m.rangeAt(t.slot()))
 		}
 		if len(displaced) > limit {
 			return nil, fmt.Errorf("%w: range %d would replace over %d ranges: "+
@@ -51,8 +51,8 @@ func (m *Map) hasGap(start, end []byte, counts func(floor uint64) bool) bool {
 	if m.Gaps() == 0 {
 		return false
 	}
-	for p, ok := m.tiling.seek(start), true; ok; p, ok = m.tiling.nextBefore(p, end) {
-		if t := m.tiling.tile(p); t.slot == 0 && counts(t.floor) {
+	for p, ok := m.tiling.seekNear(start), true; ok; p, ok = m.tiling.nextBefore(p, end) {
+		if t := m.tiling.tile(p); t.slot() == 0 && counts(t.floor()) {
 			return true
 		}
 	}

@@ -40,9 +40,9 @@
 //
 // # Memory
 //
-// The map must hold 2 million ranges in the process that also hands out timestamps, where a long
+// The map must hold 4 million ranges in the process that also hands out timestamps, where a long
 // garbage collection would show in every client's latency. So nothing that exists once for each
-// range contains a pointer. Ranges are stored in slots (map.go), keys and replicas in arenas
+// range contains a pointer. Ranges are stored in slots (slot.go), keys and replicas in arenas
 // (arena.go), and the order of keys in a two-level sorted list (tiling.go). The price is that a
 // [Range] which the map returns shares the map's memory, and is valid only until the next change.
 //

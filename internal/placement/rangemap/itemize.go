@@ -20,7 +20,7 @@ func (m *Map) ConfirmItems(
 		}
 		m.Prefetch(ids[:len(items)])
 		for _, item := range items {
-			at := m.slotOf[item.Range]
+			at := m.slotOf(item.Range)
 			// Anyone can compute a fingerprint, so a node may confirm only what it leads.
 			r, _ := m.find(at)
 			if !trusted || r.Leader != node || r.Fingerprint() != item.Fingerprint {
@@ -39,7 +39,8 @@ func (m *Map) ConfirmItems(
 func (m *Map) confirmSlot(s *slot, downSeconds map[NodeID]uint32) {
 	b := m.bucket(s.bucket)
 	m.passToPlanner(b, s, downSeconds)
-	s.confirmedIn = m.localTerm
+	s.freshIn = m.localTerm
+	s.isFreshByReport = false
 	b.fresh++
 	m.freshLen++
 }

@@ -80,3 +80,14 @@ func BenchmarkNewLeaders(b *testing.B) {
 		}
 	})
 }
+
+// A follower learns a new cluster's routes in no order of their keys.
+func BenchmarkNewRoutes(b *testing.B) {
+	pieces := savedRoutes(4_000_000)
+	for b.Loop() {
+		m := New()
+		for _, piece := range pieces {
+			_ = m.DecodeAhead(piece, m.Learn)
+		}
+	}
+}

@@ -13,40 +13,11 @@ const (
 	maxRanges = 16 << 20
 )
 
-// slotID locates a slot. Zero locates none.
-type slotID uint32
-
-// slot is a Range without pointers, so that the garbage collector need not scan 2 million of them.
-type slot struct {
-	id RangeID
-	// start and end are keys in the tiling's arena, where this range's tile and the next one begin.
-	start, end span
-	replicas   span
-	epoch      Epoch
-	term       uint64
-	leader     NodeID
-	bytes      int64
-	load       Load
-	// stamp is when the range's fingerprint last changed, and routeStamp when its route did. Both
-	// are 0 in a free slot.
-	stamp, routeStamp Stamp
-	// freshIn equals Map.localTerm once the range has reported in this term, and only then is its
-	// load known. queuedIn equals Map.localTerm while the range is in Map.changed.
-	freshIn, queuedIn uint32
-	// confirmedIn equals Map.localTerm once an Item has confirmed the present fingerprint.
-	confirmedIn uint32
-	// bucket lists this slot at bucketIndex.
-	bucket      bucketID
-	bucketIndex uint32
-	// watched is set by Map.Watch.
-	watched bool
-}
-
 // Map has all that one member knows of ranges and storage nodes. It is not safe for concurrent use.
 type Map struct {
-	// The ranges are stored in the slots of pages. tiling finds a slot by key, and slotOf by ID.
+	// The ranges are stored in the slots of pages. tiling finds a slot by key, and index by ID.
 	tiling   *tiling
-	slotOf   map[RangeID]slotID
+	index    *slotIndex
 	pages    []*[slotsPerPage]slot
 	lastSlot slotID
 	free     []slotID
@@ -82,7 +53,7 @@ type Map struct {
 // New returns an empty map.
 func New() *Map {
 	return &Map{
-		tiling: newTiling(), slotOf: map[RangeID]slotID{}, nodes: map[NodeID]*Node{}, localTerm: 1,
+		tiling: newTiling(), index: newSlotIndex(), nodes: map[NodeID]*Node{}, localTerm: 1,
 		routes:  routeLog{tombstones: map[Stamp]*tombstone{}},
 		buckets: []*[Buckets]bucket{{}},
 	}
@@ -128,7 +99,7 @@ func (m *Map) noteID(id uint64) {
 func (m *Map) TermStart() time.Duration { return m.termStart }
 
 // Len is the number of ranges.
-func (m *Map) Len() int { return len(m.slotOf) }
+func (m *Map) Len() int { return m.index.len }
 
 // FreshLen is the number of ranges that have reported, or been confirmed, in this term.
 func (m *Map) FreshLen() int { return m.freshLen }
@@ -143,19 +114,21 @@ func (m *Map) AllFresh() bool { return m.Gaps() == 0 && m.FreshLen() == m.Len() 
 func (m *Map) Bytes() int64 { return m.totals.Bytes }
 
 // Range returns the range with this ID.
-func (m *Map) Range(id RangeID) (Range, bool) { return m.find(m.slotOf[id]) }
+func (m *Map) Range(id RangeID) (Range, bool) { return m.find(m.slotOf(id)) }
 
 // At returns the range that holds key. At(r.End) is r's right neighbour, unless r.End is empty.
-func (m *Map) At(key []byte) (Range, bool) { return m.find(m.tiling.tile(m.tiling.seek(key)).slot) }
+func (m *Map) At(key []byte) (Range, bool) {
+	return m.find(m.tiling.tile(m.tiling.seek(key)).slot())
+}
 
 // Before returns the left neighbour of the range that holds key.
 func (m *Map) Before(key []byte) (Range, bool) {
 	holder := m.tiling.seek(key)
 	before, ok := m.tiling.previous(holder)
-	if !ok || m.tiling.tile(holder).slot == 0 {
+	if !ok || m.tiling.tile(holder).slot() == 0 {
 		return Range{}, false
 	}
-	return m.find(m.tiling.tile(before).slot)
+	return m.find(m.tiling.tile(before).slot())
 }
 
 // Scan yields the ranges that overlap [start, end), in order. The map must not change meanwhile.
@@ -171,7 +144,7 @@ func (m *Map) Scan(start, end []byte) iter.Seq[Range] {
 				prefetched = passed + m.prefetchTiles(p, passed)
 			}
 			passed++
-			if at := m.tiling.tile(p).slot; at != 0 && !yield(m.rangeAt(at)) {
+			if at := m.tiling.tile(p).slot(); at != 0 && !yield(m.rangeAt(at)) {
 				return
 			}
 		}
@@ -219,7 +192,7 @@ func (m *Map) TakeChanged(limit int) []RangeID {
 	}
 	m.Prefetch(taken)
 	for _, id := range taken {
-		if at := m.slotOf[id]; at != 0 {
+		if at := m.slotOf(id); at != 0 {
 			m.slot(at).queuedIn = 0
 		}
 	}
@@ -262,15 +235,19 @@ func (m *Map) find(at slotID) (Range, bool) {
 func (m *Map) rangeAt(at slotID) Range {
 	s := m.slot(at)
 	var load Load
-	if s.freshIn == m.localTerm {
-		load = s.load
+	if m.hasReported(s) {
+		load = s.load.expand()
 	}
+	replicas := m.replicas.get(s.replicas())
 	return Range{
 		ID: s.id, Start: m.tiling.keys.get(s.start), End: m.tiling.keys.get(s.end), Epoch: s.epoch,
-		Term: s.term, Leader: s.leader, Replicas: m.replicas.get(s.replicas),
+		Term: s.term, Leader: s.leaderAmong(replicas), Replicas: replicas,
 		Bytes: s.bytes, Load: load, Fresh: m.isFresh(s), Stamp: s.routeStamp,
 	}
 }
+
+// hasReported says whether a range has reported in this term.
+func (m *Map) hasReported(s *slot) bool { return s.freshIn == m.localTerm && s.isFreshByReport }
 
 // MaxRangeBytes is at least the size of the largest range, and less than twice that.
 func (m *Map) MaxRangeBytes() int64 {

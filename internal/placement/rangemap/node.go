@@ -220,6 +220,17 @@ func (n *Node) VotersBehind() int {
 // arbitrary, but the same for the same history of reports.
 func (m *Map) RangeOn(n *Node, i int) Range { return m.rangeAt(n.slots[i]) }
 
+// indexOf finds a range in the node's list. Its replica on the node has only the low 16 bits of the
+// index, which is the whole of it for the first 65,536 ranges of a node.
+func (n *Node) indexOf(at slotID, replica Replica) int {
+	for i := int(replica.NodeIndex); i < len(n.slots); i += 1 << 16 {
+		if n.slots[i] == at {
+			return i
+		}
+	}
+	panic("rangemap: a range is not where its node lists it")
+}
+
 // nodeEntry returns a node whether or not it is recorded, and adds it if it is new.
 func (m *Map) nodeEntry(id NodeID) *Node {
 	n := m.nodes[id]

@@ -20,9 +20,7 @@ func (m *Map) Prefetch(ids []RangeID) {
 	var buffer [PrefetchLen]slotID
 	for some := range slices.Chunk(ids, PrefetchLen) {
 		slots := buffer[:len(some)]
-		for i, id := range some {
-			slots[i] = m.slotOf[id]
-		}
+		m.index.guess(some, slots)
 		m.prefetchSlots(slots)
 	}
 }
@@ -34,13 +32,13 @@ func (m *Map) Prefetch(ids []RangeID) {
 func (m *Map) prefetchSlots(slots []slotID) (sum uint64) {
 	slots = slices.DeleteFunc(slots, func(at slotID) bool { return at == 0 })
 	for _, at := range slots {
-		s := m.slot(at) // It spans three cache lines.
+		s := m.slot(at) // It spans two or three cache lines.
 		sum += uint64(s.id) + uint64(s.bytes) + uint64(s.bucket)
 	}
 	for _, at := range slots {
 		s := m.slot(at)
 		sum += m.buckets[s.bucket/Buckets][s.bucket%Buckets].sum
-		if replicas := m.replicas.get(s.replicas); len(replicas) > 0 {
+		if replicas := m.replicas.get(s.replicas()); len(replicas) > 0 {
 			sum += replicas[0].ID + replicas[len(replicas)-1].ID
 		}
 	}
@@ -65,10 +63,10 @@ func (m *Map) prefetchEntries(first int) {
 // prefetchTiles is for up to limit tiles of one leaf, from p on. It returns their number.
 func (m *Map) prefetchTiles(p position, limit int) int {
 	var buffer [PrefetchLen]slotID
-	tiles := m.tiling.leaves[p.leaf].tiles[p.index:]
+	tiles := m.tiling.leaves[p.leaf].tiles()[p.index:]
 	slots := buffer[:min(len(tiles), limit, PrefetchLen)]
 	for i := range slots {
-		slots[i] = tiles[i].slot
+		slots[i] = tiles[i].slot()
 	}
 	m.prefetchSlots(slots)
 	return len(slots)
@@ -77,13 +75,76 @@ func (m *Map) prefetchTiles(p position, limit int) int {
 // PrefetchReports is Prefetch for ranges that are about to be reported or learned.
 func (m *Map) PrefetchReports(reports []Range) {
 	var ids [PrefetchLen]RangeID
+	var slots [PrefetchLen]slotID
 	for some := range slices.Chunk(reports, PrefetchLen) {
 		for i := range some {
 			ids[i] = some[i].ID
 		}
-		m.Prefetch(ids[:len(some)])
+		m.index.guess(ids[:len(some)], slots[:])
+		newKeys := make([][]byte, 0, PrefetchLen)
+		for i := range some {
+			if slots[i] == 0 {
+				newKeys = append(newKeys, some[i].Start)
+			}
+		}
+		m.prefetchSlots(slots[:len(some)])
 		m.prefetchNewBuckets(some)
+		m.tiling.prefetchPlaces(newKeys)
 	}
+}
+
+// prefetchPlaces is for up to PrefetchLen keys that are about to be inserted.
+//
+//go:noinline
+func (t *tiling) prefetchPlaces(keys [][]byte) (sum uint64) {
+	const (
+		headsPerCacheLine = 8
+		tilesPerCacheLine = 4
+	)
+	var buffer [PrefetchLen]position
+	places := buffer[:len(keys)]
+	// The binary searches of all the keys take each step together.
+	for left := len(t.leaves); left > 1; left -= left / 2 {
+		for _, p := range places {
+			sum += uint64(t.firstKeys.get(t.leaves[p.leaf+left/2].first)[0])
+		}
+		for i, p := range places {
+			if !t.beginsAfter(p.leaf+left/2, keys[i]) {
+				places[i].leaf += left / 2
+			}
+		}
+	}
+	t.expected = t.expected[:0]
+	for i, p := range slices.Backward(places) {
+		if i == 0 || p.leaf != places[i-1].leaf { // Otherwise seekNear is in that leaf already.
+			t.expected = append(t.expected, p.leaf)
+		}
+	}
+	for _, p := range places {
+		l := t.leaves[p.leaf].leaf
+		for i := 0; i < leafRoom; i += headsPerCacheLine {
+			sum += l.heads[i]
+		}
+	}
+	for i, p := range places {
+		l := t.leaves[p.leaf].leaf
+		index, _ := slices.BinarySearch(l.heads[:l.len], l.head(keys[i]))
+		places[i].index = min(index, l.len-1)
+	}
+	for _, p := range places {
+		l := t.leaves[p.leaf].leaf
+		for i := max(p.index-1, 0); i < l.len; i += tilesPerCacheLine {
+			sum += l.room[i].slotOrFloor
+		}
+	}
+	for _, p := range places {
+		for i := max(p.index-1, 0); i <= p.index; i++ {
+			if key := t.key(position{p.leaf, i}); len(key) > 0 {
+				sum += uint64(key[0])
+			}
+		}
+	}
+	return sum
 }
 
 //go:noinline

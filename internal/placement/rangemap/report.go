@@ -96,7 +96,7 @@ func newerThan(r, old *Range) bool {
 // checked it against the old description of the same range. It fails, and changes nothing, if r has
 // new bounds and overlaps something newer.
 func (m *Map) put(r *Range) error {
-	at := m.slotOf[r.ID]
+	at := m.slotOf(r.ID)
 	old, known := m.find(at)
 	if !known || !bytes.Equal(old.Start, r.Start) || !bytes.Equal(old.End, r.End) {
 		var err error
@@ -109,11 +109,12 @@ func (m *Map) put(r *Range) error {
 	if r.Fresh || m.isFresh(s) {
 		m.markChanged(s)
 	}
-	stored := m.replicas.get(s.replicas)
+	stored := m.replicas.get(s.replicas())
 	sameNodes := slices.EqualFunc(stored, r.Replicas, func(a, b Replica) bool {
 		return a.Node == b.Node
 	})
-	rerouted := !sameNodes || s.epoch != r.Epoch || s.term != r.Term || s.leader != r.Leader
+	rerouted := !sameNodes || s.epoch != r.Epoch || s.term != r.Term ||
+		s.leaderAmong(stored) != r.Leader
 	// changed is about the fingerprint. Most reports change only the load, which is not in it.
 	changed := rerouted || model.RoundedSize(s.bytes) != model.RoundedSize(r.Bytes) ||
 		!slices.EqualFunc(stored, r.Replicas, func(a, b Replica) bool {
@@ -137,15 +138,15 @@ func (m *Map) put(r *Range) error {
 	}
 	s.epoch = r.Epoch
 	s.term = r.Term
-	s.leader = r.Leader
+	s.leaderPlace = leaderPlaceOf(r)
 	s.bytes = r.Bytes
-	s.load = r.Load
+	s.load = roundLoad(r.Load)
 	s.freshIn = 0
+	s.isFreshByReport = r.Fresh
 	if r.Fresh {
 		s.freshIn = m.localTerm
 	}
 	if changed {
-		s.confirmedIn = 0
 		m.restamp(at)
 		m.enterBucket(at)
 		m.noteID(uint64(r.ID))
@@ -163,14 +164,14 @@ func (m *Map) put(r *Range) error {
 // makeRoom evicts the ranges that r overlaps, and r's own old description, and returns an empty
 // slot with r's bounds. If r is not newer than all of those, it fails and changes nothing.
 func (m *Map) makeRoom(r *Range) (slotID, error) {
-	if (m.Len() >= maxRanges && m.slotOf[r.ID] == 0) || m.tiling.keys.full() {
+	if (m.Len() >= maxRanges && m.slotOf(r.ID) == 0) || m.tiling.keys.full() {
 		return 0, fmt.Errorf("%w: merge ranges, or split the cluster", ErrFull)
 	}
 	if last := m.evicted.epochOf(r.ID); r.Epoch.Before(last) {
 		return 0, fmt.Errorf("%w: range %d has been at epoch %v, which is after %v",
 			ErrStale, r.ID, last, r.Epoch)
 	}
-	first := m.tiling.seek(r.Start)
+	first := m.tiling.seekNear(r.Start)
 	for p, ok := first, true; ok; p, ok = m.tiling.nextBefore(p, r.End) {
 		if err := m.mayReplace(r, m.tiling.tile(p)); err != nil {
 			return 0, err
@@ -184,24 +185,26 @@ func (m *Map) makeRoom(r *Range) (slotID, error) {
 	}
 	at := m.newSlot()
 	s := m.slot(at)
-	s.id = r.ID
-	m.slotOf[r.ID] = at
+	// Memory that is new is written first. A read would cost a second page fault, which interrupts
+	// every core of the process.
+	*s = slot{id: r.ID}
+	m.index.add(r.ID, at)
 	s.start, s.end = m.tiling.assign(first, r.Start, r.End, at)
 	return at, nil
 }
 
 // mayReplace returns ErrStale unless r is new enough to take the keys of a tile.
 func (m *Map) mayReplace(r *Range, t *tile) error {
-	if t.slot == 0 {
-		if r.Epoch.Version < t.floor {
+	if t.slot() == 0 {
+		if r.Epoch.Version < t.floor() {
 			return fmt.Errorf("%w: range %d at epoch %v has keys that have reached version %d",
-				ErrStale, r.ID, r.Epoch, t.floor)
+				ErrStale, r.ID, r.Epoch, t.floor())
 		}
 		return nil
 	}
 	// A range that never had a leader, such as the one from bootstrap, gives way on a tie.
-	s := m.slot(t.slot)
-	winsTie := s.epoch == r.Epoch && s.leader == 0 && r.Leader != 0
+	s := m.slot(t.slot())
+	winsTie := s.epoch == r.Epoch && s.leaderPlace == 0 && r.Leader != 0
 	if s.epoch.Before(r.Epoch) || winsTie {
 		return nil
 	}
@@ -211,7 +214,7 @@ func (m *Map) mayReplace(r *Range, t *tile) error {
 
 // evict is vacate, but also remembers the range that was there, so that it cannot come back.
 func (m *Map) evict(p position) {
-	if r, ok := m.find(m.tiling.tile(p).slot); ok {
+	if r, ok := m.find(m.tiling.tile(p).slot()); ok {
 		m.evicted.add(r.ID, r.Epoch)
 		m.logTombstone(&r)
 		m.vacate(p)
@@ -220,7 +223,7 @@ func (m *Map) evict(p position) {
 
 // vacate removes the range at a position, if there is one, and leaves a gap.
 func (m *Map) vacate(p position) {
-	at := m.tiling.tile(p).slot
+	at := m.tiling.tile(p).slot()
 	if at == 0 {
 		return
 	}
@@ -232,7 +235,7 @@ func (m *Map) vacate(p position) {
 	m.addToTotals(at, -1)
 	m.leaveBucket(at)
 	m.removeFromNodes(at)
-	delete(m.slotOf, s.id)
+	m.index.remove(s.id, at)
 	*s = slot{}
 	m.free = append(m.free, at)
 }
@@ -245,7 +248,7 @@ func (m *Map) addToTotals(at slotID, times int) {
 		m.bucket(m.slot(at).bucket).fresh += int32(times)
 	}
 	// A confirmation does not update Totals, so there only a range that has reported is fresh.
-	r.Fresh = m.slot(at).freshIn == m.localTerm
+	r.Fresh = m.hasReported(m.slot(at))
 	m.totals.add(&r, times)
 	m.sizeClasses[bits.Len64(uint64(r.Bytes))] += times
 	for _, replica := range r.Replicas {
@@ -256,11 +259,11 @@ func (m *Map) addToTotals(at slotID, times int) {
 // addToNodes gives a range its replicas, and adds it to the list of each of their nodes.
 func (m *Map) addToNodes(at slotID, replicas []Replica) {
 	s := m.slot(at)
-	s.replicas = m.replicas.put(replicas)
-	stored := m.replicas.get(s.replicas)
+	s.setReplicas(m.replicas.put(replicas))
+	stored := m.replicas.get(s.replicas())
 	for i := range stored {
 		n := m.nodeEntry(stored[i].Node)
-		stored[i].NodeIndex = uint32(len(n.slots))
+		stored[i].NodeIndex = uint16(len(n.slots))
 		n.slots = append(n.slots, at)
 	}
 }
@@ -268,23 +271,20 @@ func (m *Map) addToNodes(at slotID, replicas []Replica) {
 // removeFromNodes undoes addToNodes. The last entry of each node's list takes the range's place.
 func (m *Map) removeFromNodes(at slotID) {
 	s := m.slot(at)
-	if s.replicas.len == 0 {
+	if s.replicaCount == 0 {
 		return
 	}
-	for _, replica := range m.replicas.get(s.replicas) {
+	for _, replica := range m.replicas.get(s.replicas()) {
 		n := m.nodes[replica.Node]
-		if n.slots[replica.NodeIndex] != at {
-			panic("rangemap: a range is not where its node lists it")
-		}
 		last := n.slots[len(n.slots)-1]
-		n.slots[replica.NodeIndex] = last
+		n.slots[n.indexOf(at, replica)] = last
 		n.slots = n.slots[:len(n.slots)-1]
-		moved := m.replicas.get(m.slot(last).replicas)
+		moved := m.replicas.get(m.slot(last).replicas())
 		i := slices.IndexFunc(moved, func(r Replica) bool { return r.Node == n.ID })
 		moved[i].NodeIndex = replica.NodeIndex
 	}
-	m.replicas.drop(s.replicas)
-	s.replicas = span{}
+	m.replicas.drop(s.replicas())
+	s.setReplicas(span{})
 }
 
 // evictedKept is the least number of evictions that are remembered. Twice as many may be.

@@ -24,15 +24,22 @@ type routeLog struct {
 	forgotten int
 }
 
+// routeEntry has its stamp in halves, so that it takes 12 bytes and is not padded to 16.
 type routeEntry struct {
-	stamp Stamp
-	slot  slotID
+	stampLow, stampHigh uint32
+	slot                slotID
 }
+
+func entryOf(stamp Stamp, at slotID) routeEntry {
+	return routeEntry{uint32(stamp), uint32(stamp >> 32), at}
+}
+
+func (e routeEntry) stamp() Stamp { return Stamp(e.stampLow) | Stamp(e.stampHigh)<<32 }
 
 func (m *Map) restamp(at slotID) {
 	stamp := m.nextStamp()
 	m.slot(at).stamp = stamp
-	m.routes.entries.push(routeEntry{stamp, at})
+	m.routes.entries.push(entryOf(stamp, at))
 }
 
 func (m *Map) nextStamp() Stamp {
@@ -53,12 +60,12 @@ func (m *Map) compact() {
 // isObsolete says whether an entry can be dropped. If the entry is a tombstone, it also frees that.
 func (m *Map) isObsolete(e routeEntry) bool {
 	if e.slot != 0 {
-		return m.slot(e.slot).stamp != e.stamp
+		return m.slot(e.slot).stamp != e.stamp()
 	}
-	if t := m.routes.tombstones[e.stamp]; t != nil && m.isNeeded(t) {
+	if t := m.routes.tombstones[e.stamp()]; t != nil && m.isNeeded(t) {
 		return false
 	}
-	delete(m.routes.tombstones, e.stamp)
+	delete(m.routes.tombstones, e.stamp())
 	return true
 }
 
@@ -75,16 +82,16 @@ func (m *Map) AppendRoutes(
 	buffer []byte, since Stamp, limitBytes int, redundant ...StampSpan,
 ) ([]byte, Stamp) {
 	entries := &m.routes.entries
-	first := sort.Search(entries.len(), func(i int) bool { return entries.at(i).stamp > since })
+	first := sort.Search(entries.len(), func(i int) bool { return entries.at(i).stamp() > since })
 	for i := first; i < entries.len(); i++ {
 		e := *entries.at(i)
 		if len(buffer) >= limitBytes {
-			return buffer, e.stamp - 1
+			return buffer, e.stamp() - 1
 		}
-		for len(redundant) > 0 && redundant[0].Through < e.stamp {
+		for len(redundant) > 0 && redundant[0].Through < e.stamp() {
 			redundant = redundant[1:]
 		}
-		isRedundant := len(redundant) > 0 && redundant[0].After < e.stamp
+		isRedundant := len(redundant) > 0 && redundant[0].After < e.stamp()
 		if (i-first)%PrefetchLen == 0 && !isRedundant {
 			m.prefetchEntries(i)
 		}
@@ -95,7 +102,7 @@ func (m *Map) AppendRoutes(
 		if e.slot != 0 {
 			r = m.rangeAt(e.slot)
 		} else {
-			t := m.routes.tombstones[e.stamp]
+			t := m.routes.tombstones[e.stamp()]
 			r = Range{ID: t.id, Start: t.start, End: t.end, Epoch: t.epoch}
 		}
 		buffer = r.Append(buffer)

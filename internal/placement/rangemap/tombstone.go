@@ -24,20 +24,20 @@ type tombstone struct {
 func (m *Map) logTombstone(r *Range) {
 	t := &tombstone{r.ID, r.Epoch, slices.Clone(r.Start), slices.Clone(r.End)}
 	stamp := m.nextStamp()
-	m.routes.entries.push(routeEntry{stamp: stamp})
+	m.routes.entries.push(entryOf(stamp, 0))
 	m.routes.tombstones[stamp] = t
 }
 
 // isNeeded says whether a tombstone proves something that none of the map's live routes does.
 func (m *Map) isNeeded(t *tombstone) bool {
-	if m.slotOf[t.id] == 0 && m.evicted.epochOf(t.id) == t.epoch {
+	if m.slotOf(t.id) == 0 && m.evicted.epochOf(t.id) == t.epoch {
 		return true
 	}
 	if m.Gaps() == 0 {
 		return false
 	}
 	for p, ok := m.tiling.seek(t.start), true; ok; p, ok = m.tiling.nextBefore(p, t.end) {
-		if tile := m.tiling.tile(p); tile.slot == 0 && tile.floor == t.epoch.Version {
+		if tile := m.tiling.tile(p); tile.slot() == 0 && tile.floor() == t.epoch.Version {
 			return true
 		}
 	}
@@ -53,7 +53,7 @@ func (m *Map) learnTombstone(r *Range) {
 		m.evict(m.tiling.seek(stored.Start))
 	}
 	changed := m.raiseFloors(r.Start, r.End, r.Epoch.Version)
-	if m.slotOf[r.ID] == 0 && m.evicted.epochOf(r.ID).Before(r.Epoch) {
+	if m.slotOf(r.ID) == 0 && m.evicted.epochOf(r.ID).Before(r.Epoch) {
 		m.evicted.add(r.ID, r.Epoch)
 		changed = true
 	}
@@ -67,15 +67,15 @@ func (m *Map) learnTombstone(r *Range) {
 func (m *Map) raiseFloors(start, end []byte, version uint64) (changed bool) {
 	t := m.tiling
 	for p, ok := t.seek(start), true; ok; p, ok = t.nextBefore(p, end) {
-		if l := t.leaves[p.leaf]; p.index == 0 && m.hasReached(l, version) {
-			p.index = len(l.tiles) - 1
+		if l := t.leaves[p.leaf].leaf; p.index == 0 && m.hasReached(l, version) {
+			p.index = l.len - 1
 			continue
 		}
-		if at := t.tile(p).slot; at != 0 && m.slot(at).epoch.Version < version {
+		if at := t.tile(p).slot(); at != 0 && m.slot(at).epoch.Version < version {
 			m.evict(p)
 		}
-		floor := t.tile(p).floor
-		if t.tile(p).slot != 0 || floor >= version {
+		floor := t.tile(p).floor()
+		if t.tile(p).slot() != 0 || floor >= version {
 			continue
 		}
 		if bytes.Compare(t.key(p), start) < 0 {
@@ -85,7 +85,7 @@ func (m *Map) raiseFloors(start, end []byte, version uint64) (changed bool) {
 		if len(end) > 0 && (!hasNext || bytes.Compare(end, t.key(next)) < 0) {
 			p, _ = t.previous(t.insertGap(p, end, floor))
 		}
-		t.tile(p).floor = version
+		t.tile(p).setGap(version)
 		changed = true
 	}
 	return changed
@@ -97,11 +97,11 @@ func (m *Map) raiseFloors(start, end []byte, version uint64) (changed bool) {
 func (m *Map) hasReached(l *leaf, version uint64) bool {
 	if l.reached < version {
 		l.reached = math.MaxUint64
-		for _, t := range l.tiles {
-			if t.slot == 0 {
-				l.reached = min(l.reached, t.floor)
+		for _, t := range l.tiles() {
+			if t.slot() == 0 {
+				l.reached = min(l.reached, t.floor())
 			} else {
-				l.reached = min(l.reached, m.slot(t.slot).epoch.Version)
+				l.reached = min(l.reached, m.slot(t.slot()).epoch.Version)
 			}
 		}
 	}
@@ -117,8 +117,10 @@ func (m *Map) Forget(start, end []byte) {
 	}
 	for _, leaf := range m.tiling.leaves {
 		leaf.reached = 0
-		for i := range leaf.tiles {
-			leaf.tiles[i].floor = 0
+		for i, t := range leaf.tiles() {
+			if t.slot() == 0 {
+				leaf.room[i].setGap(0)
+			}
 		}
 	}
 	m.evicted = evictions{}

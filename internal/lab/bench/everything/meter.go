@@ -82,8 +82,8 @@ func stolenTime() time.Duration {
 	return steal * jiffy
 }
 
-// startProfiles profiles each server's CPU and allocations from the start of an event, if asked.
-// A server that the event stops leaves none.
+// startProfiles profiles each server's CPU, allocations and heap from the start of an event, if
+// asked. A server that the event stops leaves none.
 func (r *run) startProfiles(ctx context.Context, event string) (wait func() error) {
 	var fetching errgroup.Group
 	if r.config.Profiles == "" {
@@ -94,9 +94,12 @@ func (r *run) startProfiles(ctx context.Context, event string) (wait func() erro
 		length = r.config.Duration
 	}
 	for _, n := range r.Group.Nodes() {
-		for kind, suffix := range map[string]string{"profile": "", "allocs": "-allocs"} {
+		during := fmt.Sprintf("?seconds=%.0f", length.Seconds())
+		for suffix, kind := range map[string]string{
+			"": "profile" + during, "-allocs": "allocs" + during, "-heap": "heap",
+		} {
 			fetching.Go(func() error {
-				path := fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, length.Seconds())
+				path := "/debug/pprof/" + kind
 				profile, err := r.Fetch(ctx, n, path)
 				if err != nil {
 					fmt.Fprintf(r.config.Progress, "no profile of %s: %v\n", n.Name, err)

@@ -112,7 +112,7 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 			Says: goesBack,
 		},
 		"floors are not synced": {
-			File: tombstones, Old: "t.tile(p).floor = version", New: "continue",
+			File: tombstones, Old: "t.tile(p).setGap(version)", New: "continue",
 			Says: goesBack,
 		},
 		"IDs are not synced": {
