@@ -47,7 +47,8 @@ type Session struct {
 	leader *Leader
 	caller trust.Caller
 	inbox  inbox
-	outbox chan Message
+	// outbox has pointers, since each collection scans all of it, for every node.
+	outbox chan *Message
 	// leaderIsUpToDate and demandedChecks belong to the goroutine that calls TakesUnchecked.
 	leaderIsUpToDate, demandedChecks bool
 	// heldReceipt is sent at receiptDue, which is otherwise nil. Both belong to the caller of Next.
@@ -64,7 +65,7 @@ func (l *Leader) OpenSession(caller trust.Caller) *Session {
 		leader: l,
 		caller: caller,
 		inbox:  newInbox(),
-		outbox: make(chan Message, outboxSize),
+		outbox: make(chan *Message, outboxSize),
 	}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
 	return s
@@ -118,7 +119,7 @@ func (s *Session) Reject(id rangemap.RangeID, why error) bool {
 
 func (s *Session) send(m Message) bool {
 	select {
-	case s.outbox <- m:
+	case s.outbox <- &m:
 		return true
 	default:
 		return false
@@ -130,7 +131,7 @@ func (s *Session) Next() (Message, error) {
 	for {
 		select {
 		case m := <-s.outbox:
-			return m, nil
+			return *m, nil
 		case s.heldReceipt = <-s.inbox.receipts:
 			if s.receiptDue == nil {
 				s.receiptDue = time.After(s.leader.receipts.Reserve().Delay())
@@ -205,8 +206,9 @@ func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) t
 	for {
 		s.inbox.empty(func(reports []rangemap.Range) {
 			m.PrefetchReports(reports)
+			now := l.now() // That is a system call, which would cost each report a twentieth.
 			for i := range reports {
-				l.absorb(m, &reports[i], s)
+				l.absorb(m, &reports[i], s, now)
 			}
 			l.reported.Add(uint64(len(reports)))
 		})
@@ -230,7 +232,7 @@ func (l *Leader) isFlooded() bool {
 
 // absorb applies one report, or rejects it. If a report named an unknown or unvetted node and the
 // rejection could not be sent, the session is asked to report again once that node is in.
-func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
+func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session, now time.Duration) {
 	err := l.nodes.CheckLeader(from.caller, r)
 	if leader := l.nodes[r.Leader]; err == nil && leader != nil {
 		// Its range may be one that was rebuilt, whose route would keep out the new one.
@@ -240,7 +242,7 @@ func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 		err = l.registry.CheckVetted(r, r.Leader)
 	}
 	if err == nil {
-		err = l.corroboration.screen(m, r, from)
+		err = l.corroboration.screen(m, r, from, now)
 	}
 	if err == nil {
 		return
@@ -318,7 +320,7 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 				part.Leader = parent.Leader
 			}
 			// A part that would need corroboration gets its route once it has reported.
-			c := l.corroboration.newClaim(&part, l.nodes.SpeakerOf(trust.CallerFrom(ctx), &part))
+			c := newClaim(&part, l.nodes.SpeakerOf(caller, &part), l.now())
 			if opposing, err := l.corroboration.opposing(m, &c); err == nil && len(opposing) == 0 {
 				l.ids.noteIDs(&part)
 				l.corroboration.noteVacated(m, &c)

@@ -33,11 +33,20 @@ type Heat struct {
 
 func (h *History) keepMeasuring(ctx context.Context) {
 	var due time.Duration
+	var counted int
 	every(ctx, heatEvery, func() {
 		if h.Now() < due {
 			return
 		}
-		heat, ranges := h.measure(ctx)
+		earlier := counted
+		counted = h.countRanges(ctx)
+		var heat Heat
+		var ranges int
+		// A sweep of a large map that is growing would be dropped at its end. Until then it would
+		// take a sixth of the map's lock from the reports.
+		if counted < rangesPerS || counted <= toleratedGrowth(earlier) {
+			heat, ranges = h.measure(ctx)
+		}
 		due = h.Now() + time.Duration(ranges)*time.Second/rangesPerS - heatEvery
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -45,23 +54,34 @@ func (h *History) keepMeasuring(ctx context.Context) {
 	})
 }
 
-// measure returns an empty Heat unless the member leads throughout, and the number of ranges stays
-// about the same.
-func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
+// countRanges returns 0 unless the member leads.
+func (h *History) countRanges(ctx context.Context) (ranges int) {
 	err := h.Inspect(ctx, func(rangeMap *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
 		ranges = rangeMap.Len()
 		return nil
 	})
-	if err != nil || ranges == 0 {
+	if err != nil {
+		return 0
+	}
+	return ranges
+}
+
+// toleratedGrowth is how many ranges there may be at the end of a sweep. Those that appear during
+// it spill into the last row, and more than 0.1% would make that row look hot.
+func toleratedGrowth(ranges int) int { return ranges + ranges/1000 }
+
+// measure returns an empty Heat unless the member leads throughout, and the number of ranges stays
+// about the same.
+func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
+	ranges = h.countRanges(ctx)
+	if ranges == 0 {
 		return Heat{}, 0
 	}
 	heat.Serial = rand.Uint32()
-	// Ranges that appear during the sweep spill into the last row. More than 0.1% of them would
-	// make that row look hot, so the measurement is then dropped.
 	rows := min(heatRows, ranges)
 	seen := 0
-	most := ranges + ranges/1000
-	err = h.Sweep(ctx, func(r *rangemap.Range, isServed bool) bool {
+	most := toleratedGrowth(ranges)
+	err := h.Sweep(ctx, func(r *rangemap.Range, isServed bool) bool {
 		if len(heat.Loads) <= min(seen*rows/ranges, rows-1) {
 			heat.Loads = append(heat.Loads, 0)
 			heat.FirstKeys = append(heat.FirstKeys,

@@ -45,7 +45,7 @@ func largeFile(count int) (file []byte) {
 func BenchmarkLoadAFileOfFourMillion(b *testing.B) {
 	const count = 4_000_000
 	file := largeFile(count)
-	machine.PaceCollector()
+	machine.PaceCollector(machine.FrontendGarbage)
 	for b.Loop() {
 		loaded := routesync.NewCopy(rangemap.New(), 1)
 		loader := newBulkLoader(loaded.LoadRoutes, loaded.LoadBuilt)
