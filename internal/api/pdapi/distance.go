@@ -1,11 +1,11 @@
 package pdapi
 
-// This file brings a stock client to a frontend in its own zone. Otherwise each of its requests
-// crosses between zones twice: once to its frontend, and once for the quorum check.
+// This file brings a stock client to a frontend in its own site. Otherwise each of its requests
+// crosses between sites twice: once to its frontend, and once for the quorum check.
 //
 // The client cannot say where it is, and connects only to its own frontend. But TCP has measured
-// how far that is. So a frontend sends a distant client to a zone that is known to be nearer to its
-// host, or else to one that has yet to meet that host. Among three zones that takes two moves at
+// how far that is. So a frontend sends a distant client to a site that is known to be nearer to its
+// host, or else to one that has yet to meet that host. Among three sites that takes two moves at
 // most, and only for the first clients of a host. journal/zones.md has the figures.
 
 import (
@@ -35,6 +35,9 @@ const (
 	nearerZoneEvery = 10 * time.Second
 	distanceTTL     = time.Hour
 	maxDistances    = 1 << 15
+	// A host tries mostSitesTried other sites at most, since each move may fail a request. That is
+	// all the others among five members without zones.
+	mostSitesTried = 4
 	// One review asks about maxHostsAsked at most, which fit into maxDistanceBytes.
 	maxHostsAsked    = 256
 	maxDistanceBytes = 16 << 10
@@ -104,7 +107,20 @@ func (s *Steering) Distances() http.Handler {
 	})
 }
 
-// remote is a frontend in another zone, with its round trips to the hosts that it knows.
+// site is a frontend's zone. One without a zone may be anywhere, and so is a site of its own.
+type site struct {
+	zone zone.Name
+	addr string
+}
+
+func (f candidate) site() site {
+	if f.zone == "" {
+		return site{addr: f.addr}
+	}
+	return site{zone: f.zone}
+}
+
+// remote is a frontend in another site, with its round trips to the hosts that it knows.
 type remote struct {
 	candidate
 	roundTrips map[string]time.Duration
@@ -112,20 +128,22 @@ type remote struct {
 
 // nearerFor returns the frontends to try for a host whose requests now cost so much.
 func nearerFor(host string, cost time.Duration, remotes []remote) []candidate {
-	byZone := map[zone.Name]time.Duration{}
+	bySite := map[site]time.Duration{}
 	for _, r := range remotes {
 		if roundTrip, isKnown := r.roundTrips[host]; isKnown {
-			byZone[r.zone] = max(byZone[r.zone], min(roundTrip, time.Minute))
+			bySite[r.site()] = max(bySite[r.site()], min(roundTrip, time.Minute))
 		}
 	}
 	var nearer []candidate
 	for _, r := range remotes {
-		if byZone[r.zone]+r.WorstWait+worthMoving < cost {
+		roundTrip, isKnown := bySite[r.site()]
+		mayTry := isKnown || len(bySite) < mostSitesTried
+		if mayTry && roundTrip+r.WorstWait+worthMoving < cost {
 			nearer = append(nearer, r.candidate)
 		}
 	}
 	return prefer(nearer, func(f candidate) bool {
-		_, isKnown := byZone[f.zone]
+		_, isKnown := bySite[f.site()]
 		return isKnown
 	})
 }
@@ -135,7 +153,7 @@ func (s *Steering) moveDistantClients(self candidate, others []candidate) {
 	// A frontend that would pass the client on is no destination.
 	everyone := append(slices.Clone(others), self)
 	others = keep(others, func(f candidate) bool {
-		isAbroad := self.zone != "" && f.zone != "" && f.zone != self.zone
+		isAbroad := f.site() != self.site()
 		return isAbroad && f.isSettled() && !slices.ContainsFunc(everyone, f.shouldYieldTo)
 	})
 	if len(others) == 0 {

@@ -1,6 +1,7 @@
 package pdapi
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,27 @@ func TestADistantClientIsSentOnlyWhereItMayGain(t *testing.T) {
 		if strings.Join(got, " ") != c.want {
 			t.Errorf("%s: the client may go to %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestFrontendsWithoutZonesAreTriedOneByOne(t *testing.T) {
+	const far = 20 * time.Millisecond
+	remotes := make([]remote, 2*mostSitesTried)
+	for i := range remotes {
+		remotes[i].addr = fmt.Sprint("relay-", i)
+	}
+	for tried := range mostSitesTried {
+		if left := nearerFor("host", far, remotes); len(left) != len(remotes)-tried {
+			t.Errorf("after %d tries, %d of %d are left", tried, len(left), len(remotes))
+		}
+		remotes[tried].roundTrips = map[string]time.Duration{"host": far}
+	}
+	if left := nearerFor("host", far, remotes); len(left) > 0 {
+		t.Errorf("a host that is far from everywhere is sent on to %d more", len(left))
+	}
+	remotes[len(remotes)-1].roundTrips = map[string]time.Duration{"host": 0}
+	if near := nearerFor("host", far, remotes); len(near) != 1 {
+		t.Errorf("one frontend is known to be near, and the host may go to %d", len(near))
 	}
 }
 

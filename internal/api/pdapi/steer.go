@@ -483,7 +483,10 @@ func (s *Steering) reviewStreams(inRow *streamReview) {
 		return
 	}
 	s.failedReviews.Store(0)
-	self := candidate{isRelay: s.config.IsRelay, zone: s.config.Zone, condition: own.condition}
+	self := candidate{
+		addr: s.config.Addr(), zone: s.config.Zone, isRelay: s.config.IsRelay,
+		condition: own.condition,
+	}
 	better := destinations(self, others)
 	// The best wait is zero until a few have been measured.
 	if len(better) == 0 && own.BestWait > 0 {
