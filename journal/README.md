@@ -37,6 +37,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [load-generator](load-generator.md) | Why the generator drives its clients from an event loop, and how it measures its own lag. |
 | [where-the-time-goes](where-the-time-goes.md) | The stages of a request at the whole target, beside the limit; spells; and the flood. |
 | [spells](spells.md) | What starts a second of long waits with no fault, and what sustains it: each suspect by itself. |
+| [collections](collections.md) | What a member's garbage collections cost the loops, and whether those need a process of their own. |
 | [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
 | [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
 | [lingering](lingering.md) | Why a batch waits from its first request, and the controller that holds that between bursts. |
@@ -111,6 +112,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [placement-beside-timestamps](placement-beside-timestamps.md) | What the leader's garbage collections cost at the target's load, and what was tried. |
 | [millions-of-ranges](millions-of-ranges.md) | What stopped the coordinator at 1,000 nodes and 4 million ranges. |
 | [range-map](range-map.md) | How the leader holds 640,000 ranges without pointers, and absorbs their reports. |
+| [memory-and-first-reports](memory-and-first-reports.md) | The bytes of a range, and the time of its first report. |
 | [what-the-log-holds](what-the-log-holds.md) | Why routes are not in the Raft log. Partly replaced. |
 | [route-sync](route-sync.md) | How a watermark in the log keeps routes from going back. |
 | [deadlines](deadlines.md) | Why no clock can cut short a backup's hold or a node's maintenance. |

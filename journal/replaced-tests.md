@@ -1579,3 +1579,9 @@ These changes were not named above:
 - `TestAFleetConnectsToAMemberAtAFixedRate` moved to package `fastlane`, and runs real links with the same limits. `TestNeitherASmallFleetNorARelayWaitsForATurn` and
   `TestOnlyALargeFleetBacksOffForSeconds` moved to package `gateway`. The last demanded a pause that doubles to 16 s, and now demands the spread of 8 s that has replaced it.
 - The mutants "a handshake needs no turn", "a fleet does not back off" and "a session serves before it is admitted" edit the new places of those safeguards.
+
+## The heap
+
+- `TestASmallHeapGetsItsGarbageWithoutAHighPercentage` demanded the ballast, which was [a bug](bugs/ballast-counts-against-memory-limit.md).
+  `TestASmallProcessCollectsSeldomUnderAMemoryLimit` demands the garbage, and `TestASmallHeapsPercentageHasABackstop` the bound on a heap that grows suddenly.
+- The mutants "later changes are confirmed too" and "floors are not synced" edit the new places of those safeguards.

@@ -8,45 +8,56 @@ import (
 	"runtime/metrics"
 )
 
-// minGarbageBytes is the least garbage that is allowed between two collections, so that a small
-// heap is not collected all the time.
-const minGarbageBytes = 160 << 20
-
-// ballast makes the live heap look minGarbageBytes larger. Nothing writes to it, so it takes
-// address space but no memory. It is in pieces, because the runtime zeroes, and so touches, the
-// whole of an allocation that overlaps a page which has been used before.
-//
-// Without it, a small heap would need a GOGC of 4,000%. That setting is corrected only some time
-// after each collection, and late when the processors are busy. A heap that had just grown to 500
-// MB would meanwhile be allowed 20 GB of garbage. With the ballast, GOGC is never much above 100%.
-var ballast [minGarbageBytes >> 20]*[1 << 20]byte
-
-// PaceCollector lets this process gather, between two collections, as much garbage as a collection
-// has to scan, and at least minGarbageBytes and a third of the live heap. Go's default is as much
-// garbage as the whole live heap. That would double the memory of the range map, which has no
-// pointers, so that collections need not scan it.
-func PaceCollector() {
-	debug.SetGCPercent(-1)
-	for i := range ballast {
-		ballast[i] = new([1 << 20]byte)
-	}
-	runtime.GC() // The ballast counts as live only once a collection has seen it.
-	paceNextCollection()
+// PaceCollector lets this process gather the garbage of a budget between two collections. It has
+// Go keep within GOMEMLIMIT, and within nine tenths of the machine's or the control group's memory.
+func PaceCollector(budget GarbageBudget) {
+	const onlyRead = -1
+	limitBytes := min(uint64(debug.SetMemoryLimit(onlyRead)), MemoryBytes()/10*9)
+	runtime.GC() // Until then the runtime does not know how much is live.
+	paceNextCollection(budget, limitBytes)
 }
 
-// paceNextCollection sets GOGC, and arranges to be called again after the next collection.
-func paceNextCollection() {
+// paceNextCollection arranges to be called again after the next collection.
+func paceNextCollection(budget GarbageBudget, limitBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/scan/total:bytes"},
 		{Name: "/gc/scan/stack:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	live := samples[0].Value.Uint64()
-	scanned := samples[1].Value.Uint64()
-	stacks := samples[2].Value.Uint64()
-	// The runtime takes the percentage of the live heap and the stacks.
-	garbage := max(scanned, minGarbageBytes, (live-min(live, minGarbageBytes))/3)
-	debug.SetGCPercent(max(int(100*garbage/(live+stacks)), 1))
-	runtime.AddCleanup(new([64]byte), func(struct{}) { paceNextCollection() }, struct{}{})
+	pace := budget.paceFor(heapSizes{
+		live:    samples[0].Value.Uint64(),
+		scanned: samples[1].Value.Uint64(),
+		stacks:  samples[2].Value.Uint64(),
+		held:    samples[3].Value.Uint64() - samples[4].Value.Uint64(),
+	}, limitBytes)
+	debug.SetMemoryLimit(int64(pace.limitBytes))
+	debug.SetGCPercent(pace.percent)
+	again := func(struct{}) { paceNextCollection(budget, limitBytes) }
+	runtime.AddCleanup(new([64]byte), again, struct{}{})
+}
+
+// heapSizes is what the last collection found, in bytes. held is all that the runtime has from the
+// kernel, which is what a memory limit is compared with.
+type heapSizes struct{ live, scanned, stacks, held uint64 }
+
+// pace is the values of GOGC and GOMEMLIMIT until the next collection has ended.
+type pace struct {
+	percent    int
+	limitBytes uint64
+}
+
+// paceFor keeps below limitBytes, and may set a lower limit as a backstop. A small heap needs a
+// GOGC of over 2,000%, which is corrected only some time after each collection, and late when the
+// processors are busy. A heap that had just grown to 500 MB would meanwhile be allowed 10 GB.
+func (b GarbageBudget) paceFor(heap heapSizes, limitBytes uint64) pace {
+	// The runtime takes the percentage of the live heap and the stacks, but of 4 MiB at least.
+	base := max(heap.live+heap.stacks, 4<<20)
+	garbage := max(heap.scanned, b.minBytes, heap.live/b.heapDivisor)
+	return pace{
+		percent:    max(int(100*garbage/base), 1),
+		limitBytes: min(limitBytes, 2*(heap.held+garbage)),
+	}
 }

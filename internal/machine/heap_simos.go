@@ -3,4 +3,4 @@
 package machine
 
 // PaceCollector does nothing in a simulated process, which shares its heap with all the others.
-func PaceCollector() {}
+func PaceCollector(GarbageBudget) {}

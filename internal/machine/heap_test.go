@@ -3,20 +3,79 @@
 package machine
 
 import (
+	"math"
+	"os"
+	"os/exec"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 )
 
-// The percentage outlasts the heap that it was worked out for, so it must suit a far larger one.
-func TestASmallHeapGetsItsGarbageWithoutAHighPercentage(t *testing.T) {
-	PaceCollector()
-	samples := []metrics.Sample{
-		{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"},
-	}
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
-	percent := samples[0].Value.Uint64()
-	garbageBytes := samples[1].Value.Uint64() - samples[2].Value.Uint64()
-	if percent > 100 || garbageBytes < minGarbageBytes*9/10 {
-		t.Errorf("GOGC is %d%%, which allows %d MB of garbage", percent, garbageBytes>>20)
+	return samples[0].Value.Uint64()
+}
+
+// inOwnProcess runs the calling test again with a GOMEMLIMIT, and returns true in that process.
+// PaceCollector cannot be undone.
+func inOwnProcess(t *testing.T, limit string) bool {
+	const mark = "MERIDIAN_TEST_OWN_HEAP"
+	if os.Getenv(mark) != "" {
+		return true
+	}
+	again := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	again.Env = append(os.Environ(), mark+"=1", "GOMEMLIMIT="+limit, "GOGC=100")
+	if output, err := again.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+	return false
+}
+
+var garbage []byte
+
+func collectionsOfMaking(garbageMiB int) uint64 {
+	before := readMetric("/gc/cycles/total:gc-cycles")
+	for range garbageMiB << 4 {
+		garbage = make([]byte, 64<<10)
+	}
+	return readMetric("/gc/cycles/total:gc-cycles") - before
+}
+
+func TestASmallProcessCollectsSeldomUnderAMemoryLimit(t *testing.T) {
+	if !inOwnProcess(t, "150MiB") {
+		return
+	}
+	PaceCollector(FrontendGarbage)
+	if collections := collectionsOfMaking(48); collections > 0 {
+		t.Errorf("48 MiB of garbage were collected %d times", collections)
+	}
+}
+
+func TestGarbageStaysBelowAMemoryLimit(t *testing.T) {
+	if !inOwnProcess(t, "40MiB") {
+		return
+	}
+	PaceCollector(FrontendGarbage)
+	if goal := readMetric("/gc/heap/goal:bytes"); goal > 40<<20 {
+		t.Errorf("the heap may grow to %d MiB", goal>>20)
+	}
+}
+
+func TestGarbageStaysBelowTheMachinesMemory(t *testing.T) {
+	if !inOwnProcess(t, "off") {
+		return
+	}
+	PaceCollector(GarbageBudget{minBytes: MemoryBytes(), heapDivisor: 1})
+	if limit := uint64(debug.SetMemoryLimit(-1)); limit >= MemoryBytes() {
+		t.Errorf("the heap may grow to %d MiB", limit>>20)
+	}
+}
+
+// The percentage outlasts the heap that it was worked out for, which may have grown far since.
+func TestASmallHeapsPercentageHasABackstop(t *testing.T) {
+	got := FrontendGarbage.paceFor(heapSizes{live: 4 << 20, held: 16 << 20}, math.MaxInt64)
+	if got.percent != 2400 || got.limitBytes > 256<<20 {
+		t.Errorf("GOGC is %d%%, and the heap may grow to %d MiB", got.percent, got.limitBytes>>20)
 	}
 }

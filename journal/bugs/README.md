@@ -257,6 +257,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## A storage node's disk, memory and loop
 
 - [bad-block-forgotten](bad-block-forgotten.md): a node that had exited on a bad block restarted as sound, and was never repaired.
+- [ballast-counts-against-memory-limit](ballast-counts-against-memory-limit.md): a small process under a memory limit collected garbage all the time.
 - [bulk-removal](bulk-removal.md): removing a replica stopped its node, or crashed it.
 - [collected-space-stays](collected-space-stays.md): much of a collected range's disk space was not given back.
 - [copy-hides-read-error](copy-hides-read-error.md): a copy's sender hid its disk's read errors, so drains and repairs stalled.

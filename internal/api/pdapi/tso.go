@@ -53,6 +53,10 @@ func Listener(l net.Listener, withBypass bool) net.Listener {
 	return tsoBypass.Listener(l)
 }
 
+// Unbuffered is for a server whose connections come from Listener, and so have a buffer for reading
+// already. It saves 32 KiB for each.
+func Unbuffered() grpc.ServerOption { return grpc.ReadBufferSize(0) }
+
 // tsoStreams is the Tso streams of a member or a relay.
 type tsoStreams struct {
 	unwrapped *UnwrappedGuard

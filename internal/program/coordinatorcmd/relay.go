@@ -71,7 +71,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return cmdline.BadInput(err)
 	}
 	id.ServeAt(func() string { return addr })
-	machine.PaceCollector()
+	machine.PaceCollector(machine.FrontendGarbage)
 	// A relay has no list of its own, so it asks for one before it believes any member.
 	var opened atomic.Pointer[frontend.Frontend]
 	revoked := revocation.Open(m, id, "", c.SeedsAt(c.Addr), func() uint64 {
