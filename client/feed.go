@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -44,7 +45,8 @@ type Span = routefeed.Span
 // It spares a gateway one lookup for each range that it touches, and the leader all of those. It is
 // off because a route costs about 35 bytes of memory and of traffic whether it is used or not,
 // which a short-lived program would never win back. Turn it on in every gateway that runs for long.
-// See journal/route-feed.md.
+// See journal/route-feed.md. With WithStateDir the routes are saved, and the next start loads only
+// what has changed.
 func WithRouteFeed(spans ...Span) Option {
 	wanted := []Span{{}}
 	if len(spans) > 0 {
@@ -95,6 +97,8 @@ type FeedStats struct {
 	// Err is why the last request failed, or nil if it did not. If it wraps routefeed.ErrFalse, a
 	// server has lied.
 	Err error
+	// SaveErr is why the routes could not be saved in the state directory, or nil.
+	SaveErr error
 }
 
 // FeedStats is zero if the Router follows no feed.
@@ -128,6 +132,9 @@ type feed struct {
 	cache   *routeCache
 	oracle  Oracle
 	sources *feedSources
+	file    *feedFile
+	// saved brings what the file had, or nil. It is nil itself once that has been taken.
+	saved chan *routefeed.Saved
 	// loaded is closed when the table is first whole, and ended when the Router is closed.
 	loaded chan struct{}
 	ended  <-chan struct{}
@@ -145,6 +152,12 @@ func (c *Client) startFeed(life context.Context, r *Router) {
 	}
 	verifier := &headVerifier{guard: r.guard, config: c.tls}
 	maxBytes := r.routes.maxTableBytes()
+	if dir := c.StateDir(); dir != "" {
+		r.feed.file = &feedFile{path: filepath.Join(dir, feedFileName)}
+		saved := make(chan *routefeed.Saved, 1)
+		r.feed.saved = saved
+		go func() { saved <- r.feed.file.load(maxBytes) }() // The first poll waits meanwhile.
+	}
 	go r.feed.run(life,
 		routefeed.NewFollower(c.Cluster(), verifier.verify, maxBytes, c.routes.spans...))
 }
@@ -163,6 +176,10 @@ func (f *feed) run(ctx context.Context, follower *routefeed.Follower) {
 			pause = 0
 		default:
 			retry = minFeedRetry
+			if f.file != nil {
+				saveErr := f.file.saveIfDue(follower.Edition())
+				f.update(func(s *FeedStats) { s.SaveErr = saveErr })
+			}
 			markLoaded()
 		}
 		select {
@@ -200,6 +217,7 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 			return fmt.Errorf("%s: %w", source.addr, err)
 		}
 		if q.IsPoll() {
+			f.takeSaved(follower)
 			polledAt = time.Now()
 		}
 		q = follower.Fetch()
@@ -211,6 +229,13 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 		f.sources.current = "" // A relay might be slow on purpose, so chance decides again.
 	}
 	return nil
+}
+
+func (f *feed) takeSaved(follower *routefeed.Follower) {
+	if f.saved != nil {
+		follower.UseSaved(<-f.saved)
+		f.saved = nil
+	}
 }
 
 // ask repeats a request for as long as the server is busy, up to feedQuiet. Another server would be

@@ -38,6 +38,8 @@ type archived struct {
 	step []byte
 	// historyBytes is the memory that is freed by forgetting the edition before.
 	historyBytes int
+	// changes has the records that the editions up to this one have changed.
+	changes changeLog
 }
 
 // Latest returns the latest edition's table, or an empty one.
@@ -62,6 +64,7 @@ func (a *Archive) With(e Edition) *Archive {
 	latest := archived{table: e.Table}
 	if len(a.history) > 0 {
 		latest.step = makeStep(a.Latest(), e.Table)
+		latest.changes = a.history[len(a.history)-1].changes.with(a.Latest(), e.Table, e.Head.Date)
 		latest.historyBytes = len(latest.step)
 		for _, b := range a.Latest().changedSince(e.Table) {
 			latest.historyBytes += b.memoryBytes
@@ -124,6 +127,9 @@ func (a *Archive) answerFetch(q *Request) Answer {
 	i := a.indexOf(q.Contents)
 	if i < 0 {
 		return Decline(errGone)
+	}
+	if q.WantsChanges {
+		return a.history[i].changes.answer(q.Since, q.From)
 	}
 	table := a.history[i].table
 	answer := Answer{{answered}}

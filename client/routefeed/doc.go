@@ -52,6 +52,14 @@
 // enter it only under the latest head, so for each key it only moves forward. A lookup may be ahead
 // of it, and client/routecache.go keeps the Router from going back to the table then.
 //
+// # A gateway that restarts
+//
+// A gateway may save an edition, and start again from that ([Saved]). It believes none of it. It
+// polls as usual, and takes a saved block only in place of a fetch, if the hash is right. For the
+// other blocks it asks which records have changed since its edition's date (changelog.go), and
+// merges those into the saved ones. What then has the wrong hash is fetched. A Follower that is too
+// far behind for patches does the same with its own table.
+//
 // # When a zone's leaders all move
 //
 // That changes every page, but no epoch, and nothing is promised of who leads. So each edition
@@ -92,6 +100,8 @@
 //     numbers: after and quiet_until.
 //   - 2 is the same, for a signed head.
 //   - 3 is a fetch. It has the contents of an edition, and 1 to 64 positions.
+//   - 4 asks for changes. It has such contents, and as numbers a date and an index, which is 0 at
+//     first. A server of release 0.2.0 declines it.
 //
 // An answer begins with 0, or with 1 and a reason to ask another server, or with 2 if the server is
 // busy and should be asked again in about a second. The answer to a fetch has each block as a
@@ -107,6 +117,12 @@
 // block of that level which holds the new block's start. It is a list of edits: the bytes to keep
 // and the bytes to skip (numbers), and a string to insert. What is left after the last edit is
 // kept. A client may ignore the steps, and fetch those blocks.
+//
+// An answer with changes has the index to go on from, or 0 after the last. Then come records of
+// levels 0 to 2 that have changed after the date, though perhaps not all. Each is named by its
+// level in one byte and its whole key, and they are in that order. A record has the number of bytes
+// that its name shares with the one before it in this answer, the rest of its name as a string, and
+// then 0 if it was removed, or else its value's length plus 1 and the value.
 //
 // # What a client must do
 //

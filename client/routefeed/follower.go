@@ -32,6 +32,10 @@ type Follower struct {
 	signed []byte
 	// whole has the sections of which the table is known to hold every wanted page.
 	whole map[*Block]bool
+	// saved is nil, or supplies blocks until the table is whole.
+	saved *Saved
+	// isWhole says that the table has all that is wanted of the head's edition.
+	isWhole bool
 }
 
 // NewFollower returns a Follower that wants the routes of some spans, or all if none is given. It
@@ -50,6 +54,10 @@ func (f *Follower) StartFrom(t *Table) {
 	f.table.contents = t.contents
 }
 
+// UseSaved spares the Follower the fetches of blocks that were saved, or that changes make of them.
+// Call it after a poll has been answered, and before Fetch.
+func (f *Follower) UseSaved(saved *Saved) { f.saved = saved }
+
 // Edition returns the latest head, and what the Follower now holds.
 func (f *Follower) Edition() Edition { return Edition{f.head, f.signed, f.table.clone()} }
 
@@ -63,14 +71,27 @@ func (f *Follower) Poll(after timestamp.Timestamp) *Request {
 }
 
 // Fetch returns a request for blocks that are missing, or nil if the table has all that is wanted.
-// It then has no block of an older edition either.
+// It then has no block of an older edition either. It first takes what a Saved supplies.
 func (f *Follower) Fetch() *Request {
 	q := &Request{Contents: f.table.contents}
-	f.fill(func(at Position, _ reference) (_ *Block, goOn bool) {
+	saved := f.saved
+	wantsChanges := false
+	f.fill(func(at Position, ref reference) (_ *Block, goOn bool) {
+		if saved != nil {
+			if b := saved.supply(ref); b != nil {
+				return b, true
+			}
+			wantsChanges = wantsChanges || (!saved.hasChanges && ref.level != Nodes)
+		}
 		q.Positions = append(q.Positions, at)
 		return nil, len(q.Positions) < maxPositions
 	})
-	if len(q.Positions) == 0 {
+	if wantsChanges {
+		return saved.request(f.table.contents)
+	}
+	f.isWhole = len(q.Positions) == 0
+	if f.isWhole {
+		f.saved = nil
 		return nil
 	}
 	return q
@@ -79,6 +100,9 @@ func (f *Follower) Fetch() *Request {
 // Take takes the answer to the latest request. After an error other than ErrBusy, go on with a
 // poll, and elsewhere.
 func (f *Follower) Take(q *Request, answer []byte) error {
+	if q.WantsChanges {
+		return f.saved.takeChanges(answer)
+	}
 	in, err := openAnswer(answer)
 	if err != nil {
 		return err
@@ -108,9 +132,17 @@ func (f *Follower) takeHead(q *Request, in *reader) (err error) {
 	case head.Date <= q.After:
 		return fmt.Errorf("%w: it is older than the request", ErrFalse)
 	}
+	if hasSteps := len(in.rest) > 0; f.isWhole && !hasSteps && head.Root != f.head.Root {
+		// The steps are too many or too large, so catch up as if from a file.
+		f.saved = newSaved(f.head, f.table.clone())
+	}
+	f.isWhole = false
 	patched := f.applySteps(in)
 	f.head = head
 	f.signed = signed
+	if f.saved != nil {
+		f.saved.noteNewHead()
+	}
 	f.table.contents = head.Contents
 	if f.wanted.reopen(&f.table) {
 		f.whole = nil

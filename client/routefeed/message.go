@@ -13,6 +13,7 @@ const (
 	kindPoll       = 1
 	kindSignedPoll = 2
 	kindFetch      = 3
+	kindChanges    = 4
 
 	answered = 0
 	declined = 1
@@ -61,7 +62,7 @@ func parseHead(statement []byte) (Head, error) {
 	return head, nil
 }
 
-// Request is a fetch if it has Positions, and otherwise a poll.
+// Request is a fetch if it has Positions. Otherwise it is a poll, unless it WantsChanges.
 type Request struct {
 	// Contents names the caller's edition.
 	Contents  Contents
@@ -72,16 +73,26 @@ type Request struct {
 	After, QuietUntil timestamp.Timestamp
 	// WantsSignature is false if the caller believes the server, and passes nothing on.
 	WantsSignature bool
+
+	// A request that WantsChanges gets the records that have changed after the date Since, from the
+	// index From in the server's log.
+	WantsChanges bool
+	Since        timestamp.Timestamp
+	From         uint64
 }
 
 // IsPoll says that the request asks for a head.
-func (q *Request) IsPoll() bool { return len(q.Positions) == 0 }
+func (q *Request) IsPoll() bool { return len(q.Positions) == 0 && !q.WantsChanges }
 
 // Encode is the inverse of ParseRequest.
 func (q *Request) Encode() []byte {
 	b := q.Contents.append([]byte{kindFetch})
 	for _, at := range q.Positions {
 		b = at.append(b)
+	}
+	if q.WantsChanges {
+		b[0] = kindChanges
+		return appendNumber(appendNumber(b, q.Since), q.From)
 	}
 	if !q.IsPoll() {
 		return b
@@ -102,6 +113,11 @@ func ParseRequest(encoded []byte) (*Request, error) {
 	if isPoll {
 		q.After = timestamp.Timestamp(in.number())
 		q.QuietUntil = timestamp.Timestamp(in.number())
+	}
+	if kind == kindChanges {
+		q.WantsChanges = true
+		q.Since = timestamp.Timestamp(in.number())
+		q.From = in.number()
 	}
 	for kind == kindFetch && len(in.rest) > 0 && len(q.Positions) < maxPositions {
 		q.Positions = append(q.Positions, in.position())

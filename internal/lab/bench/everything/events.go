@@ -41,6 +41,7 @@ var events = []event{
 	{name: "grpc-callers", play: storm(dialGRPC), needsRanges: true, needsCores: true},
 	{name: "feed-one", play: (*run).feedOne, needsRanges: true, needsCores: true},
 	{name: "feed-fleet", play: (*run).feedFleet, needsRanges: true, needsCores: true},
+	{name: "feed-restart", play: (*run).feedRestart, needsRanges: true, needsCores: true},
 	{name: "feed-changes", play: (*run).feedChanges, needsRanges: true, needsFeed: true},
 	{
 		name: "feed-dead-zone", play: (*run).feedDeadZone,

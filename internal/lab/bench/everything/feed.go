@@ -38,8 +38,12 @@ const (
 
 // fedRouter returns once a new gateway has the routes of the spans. It is closed when ctx ends.
 func (r *run) fedRouter(ctx context.Context, spans ...client.Span) (*client.Router, error) {
+	return r.routerWith(ctx, client.WithRouteFeed(spans...))
+}
+
+func (r *run) routerWith(ctx context.Context, options ...client.Option) (*client.Router, error) {
 	withTLS := client.WithTLS(r.Gateway.ClientTLS(trust.Member, trust.Relay))
-	c, err := client.Dial(ctx, r.Group.Addrs(), withTLS, client.WithRouteFeed(spans...))
+	c, err := client.Dial(ctx, r.Group.Addrs(), append(options, withTLS)...)
 	if err != nil {
 		return nil, err
 	}
@@ -67,17 +71,28 @@ func (r *run) feedOne(ctx context.Context, row *Row) error {
 		return fmt.Errorf("the feed has brought %d routes", stats.Routes)
 	}
 	row.add("a route takes", float64(stats.MemoryBytes)/float64(stats.Routes), "bytes")
-	i := 0
+	if _, err := r.checkAll(ctx, router, 0); err != nil {
+		return err
+	}
+	return r.waitUntil(ctx, row.to)
+}
+
+// checkAll checks every route, and counts those that have reached a ConfVer.
+func (r *run) checkAll(ctx context.Context, router *client.Router, confVer uint64) (int, error) {
+	var i, reached int
 	for route, err := range router.Scan(ctx, nil, nil) {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if !r.Nodes.IsRoute(i, route) {
 			r.wrongAnswers++
 		}
+		if route.Epoch.ConfVer >= confVer {
+			reached++
+		}
 		i++
 	}
-	return r.waitUntil(ctx, row.to)
+	return reached, nil
 }
 
 // feedFleet has all callers load every route at once. Thousands of whole tables would not fit into

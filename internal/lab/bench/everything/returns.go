@@ -1,6 +1,6 @@
 package everything
 
-// These events time the routes when a member, or a zone, comes back.
+// These events time the routes when a member, a zone or a gateway comes back.
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -92,4 +93,53 @@ func (r *run) returnZone(ctx context.Context, row *Row) error {
 	row.from = row.to
 	row.to = time.Now().Add(load.MomentLength)
 	return r.waitUntil(ctx, row.to)
+}
+
+// feedRestart times a gateway with a state directory from its dial until it holds every route:
+// without a file, with a current one, and after as many ranges have changed as one node holds.
+func (r *run) feedRestart(ctx context.Context, row *Row) error {
+	dir, err := os.MkdirTemp("", "meridian-gateway-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	// Without a gateway that stays, the servers would soon make no more editions.
+	if _, err := r.fedRouter(ctx, client.Span{End: r.Nodes.Key(1)}); err != nil {
+		return err
+	}
+	var confVer uint64
+	for _, figure := range []string{"without a file", "with it", "after the moves"} {
+		if figure == "after the moves" {
+			r.Nodes.Spread(3 * r.Nodes.Ranges / r.Nodes.Stores)
+			confVer = r.Nodes.ChangeSome()
+			machine.Sleep(ctx, r.config.Hold+settleTime)
+		}
+		if err := r.startSaved(ctx, row, dir, figure, confVer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) startSaved(ctx context.Context, row *Row, dir, figure string, confVer uint64) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	began := time.Now()
+	router, err := r.routerWith(ctx, client.WithRouteFeed(), client.WithStateDir(dir))
+	if err != nil {
+		return err
+	}
+	row.addTimeSince(figure, began)
+	row.add("received", float64(router.FeedStats().ReceivedBytes), "bytes")
+	moved, err := r.checkAll(ctx, router, confVer)
+	if confVer != 0 {
+		row.add("moved", float64(moved), "ranges")
+	}
+	for err == nil && machine.Sleep(ctx, lookEvery) {
+		if file, err := os.Stat(filepath.Join(dir, "routes")); err == nil &&
+			file.ModTime().After(began) {
+			return nil
+		}
+	}
+	return errors.Join(err, context.Cause(ctx), router.FeedStats().SaveErr)
 }

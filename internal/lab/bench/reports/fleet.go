@@ -36,6 +36,8 @@ type Fleet struct {
 	eras     atomic.Uint64
 	changes  atomic.Uint64
 	commands atomic.Int64
+	// changingEvery is 0 until Spread has been called.
+	changingEvery atomic.Uint64
 }
 
 // Start registers the nodes, and returns as they all begin to report. They run until Close, or

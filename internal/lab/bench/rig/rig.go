@@ -23,7 +23,7 @@ import (
 const (
 	startTimeout = 30 * time.Second
 	// floodTimeout is how long the leader may take over the first reports.
-	floodTimeout = 3 * time.Minute
+	floodTimeout = 6 * time.Minute
 	// rangesPerNode decides the number of storage nodes, if that is not given.
 	rangesPerNode = 2000
 	minStores     = 3

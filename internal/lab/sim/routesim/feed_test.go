@@ -54,6 +54,8 @@ type reader struct {
 	versions   map[byte]uint64
 	seenPurges uint64
 	fetches    int
+	// saved is what it has started from, until its first poll has been answered.
+	saved *routefeed.Saved
 }
 
 func newFeedWorld(seed uint64, reached map[string]int) *feedWorld {
@@ -204,6 +206,7 @@ func (w *feedWorld) lie(q *routefeed.Request) []byte {
 
 func (w *feedWorld) take(r *reader) {
 	wasPoll := r.request.IsPoll()
+	wasForChanges := r.request.WantsChanges
 	before := r.Edition().Table.Contents()
 	err := r.Take(r.request, r.answer)
 	r.request = nil
@@ -212,7 +215,14 @@ func (w *feedWorld) take(r *reader) {
 		w.reached["a refused answer of the feed"]++
 		return
 	}
+	if r.saved != nil {
+		r.UseSaved(r.saved)
+		r.saved = nil
+	}
 	r.request = r.Fetch()
+	if wasForChanges && r.request == nil {
+		w.reached["an edition made from a file and changes alone"]++
+	}
 	e := r.Edition()
 	isWhole := r.request == nil
 	if !wasPoll {
