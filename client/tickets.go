@@ -17,6 +17,7 @@ import (
 // handshake. The directory is made if it is missing. Each file can be read only by its owner, and
 // is sealed under the certificate's key. A directory that is old, copied, shared, damaged or not
 // writable costs only time. A client saves nothing more once its certificate has been renewed.
+// With WithRouteFeed, the routes are kept there too. They are not sealed.
 //
 // It makes a large fleet start several times faster. It is off because many gateways have no disk.
 // Turn it on wherever one outlasts the process. See journal/first-contact.md.

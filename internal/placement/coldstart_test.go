@@ -178,13 +178,62 @@ func TestAnEmptyMemberLoadsAFollowersFile(t *testing.T) {
 	want(t, "routes", c.everything(), before)
 }
 
+func TestAFileIsContinuedOnlyIfItHasAllThatTheMapHas(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := groupWithTables(t)
+	a := g.members[0]
+	b := g.members[1]
+	beginning := func(m *member) string {
+		file, err := m.disk.Open("/routes")
+		labtest.Must(t, err)
+		defer file.Close()
+		first, err := io.ReadAll(io.LimitReader(file, 200))
+		labtest.Must(t, err)
+		return string(first)
+	}
+	before := beginning(b)
+	finish := g.restartSlowly(func() {})
+	a.lead()
+	a.send(report(100, "", "000001", 5, 1))
+	time.Sleep(time.Second)
+	finish()
+	a.tell(report(110, "000001", "000002", 5, 1))
+	time.Sleep(time.Second)
+	want(t, "a follower's file was rewritten", beginning(b) != before, false)
+	for _, m := range g.members {
+		m.losePower()
+	}
+	// Each must have both reports in its own file, and so answers before it has loaded that.
+	watermark := g.Record("placement/route-watermark")
+	held := make(chan struct{})
+	defer close(held)
+	for _, m := range []*member{a, b} {
+		m.mayReadAll = held
+		m.start()
+		m.lead()
+		want(t, "a report that was taken while loading", m.promptly(""), "100/5")
+		want(t, "a later report", m.promptly("000001"), "110/5")
+		m.resign()
+		g.mu.Lock()
+		g.records["placement/route-watermark"] = watermark
+		g.mu.Unlock()
+	}
+}
+
 func TestMutantsOfAMembersStartAreCaught(t *testing.T) {
 	for _, m := range []struct{ by, says, file, old, new string }{
 		{"TestALeaderAnswersFrom", "each route once", "save.go",
 			"allowed = ranges / rangesPerChange", "allowed = 9 * ranges"},
 		{"TestALeaderAnswersFrom", "the first key", "syncer.go", "s.copy.IsPreviewed() ||", ""},
-		{"TestAnEmptyMember", "the leader has sent", "load.go", "s.copy.Leads() &&", "false &&"},
-		{"TestAnEmptyMember", "the follower has sent", "load.go", "if !isLarge {", "if false {"},
+		{"TestAnEmptyMember", "the leader has sent", "copyfile.go",
+			"s.copy.Leads() &&", "false &&"},
+		{"TestAnEmptyMember", "the follower has sent", "syncer.go",
+			"s.copyFileIfMissing(ctx, file, group)", ""},
+		{"TestAFileIsContinued", "was rewritten", "load.go", "table.pages > 0", "false"},
+		{"TestAFileIsContinued", "taken while loading", "load.go",
+			"loaded.changes == m.Stamp() &&", ""},
 	} {
 		t.Run(m.old, func(t *testing.T) {
 			t.Parallel()

@@ -73,7 +73,7 @@
 //
 // A file begins with a table of routes in the order of their keys (table.go). So a leader can
 // answer from it within a second, while it still builds its map (preview.go). A member that has no
-// file loads a peer's, which rule 2 allows.
+// file copies a peer's, which rule 2 allows.
 //
 // # Purges
 //

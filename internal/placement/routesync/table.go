@@ -26,6 +26,11 @@ type TableWriter struct {
 // NewTable begins a table.
 func (c *Copy) NewTable() *TableWriter { return &TableWriter{copy: c, begun: c.End()} }
 
+// ContinueTable is for a file that has all that the map has now. Only changes will be added to it.
+func (c *Copy) ContinueTable() *TableWriter {
+	return &TableWriter{copy: c, begun: Cursor{Purges: c.purge.Number}, isEnded: true}
+}
+
 // IsEnded says that Page has returned the table's last page.
 func (w *TableWriter) IsEnded() bool { return w.isEnded }
 

@@ -19,6 +19,8 @@ const (
 	draftName = fileName + ".new"
 	// frameBytes precede each page.
 	frameBytes = 8
+	// routeBytes is about what a route with short keys takes.
+	routeBytes = 64
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -51,7 +53,6 @@ func (f routeFile) header() []byte {
 
 // isLarge says that the file probably has manyRanges.
 func (f routeFile) isLarge() bool {
-	const routeBytes = 64
 	info, err := f.fs.Stat(f.path())
 	return err == nil && info.Size() >= manyRanges*routeBytes
 }

@@ -1,182 +1,121 @@
 package routesyncer
 
-// This file fills a member's map when it starts: from its own file, and from a peer's if it has no
-// large one itself. A file claims exactly what it holds, whoever has written it.
+// This file fills a member's map from its file when it starts.
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
-	"net/http"
-	"net/url"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/routesync"
-	"github.com/ledgerline/meridian/internal/trust"
 )
-
-// FilePath is where a member's HTTP server must put ServeFile.
-const FilePath = Path + "/file"
 
 // readBytes is the size of each read of a file, from the disk or from a peer.
 const readBytes = 256 << 10
 
-// load returns when the map has all that the files can give it.
-func (s *Syncer) load(ctx context.Context, f routeFile, group Group) {
+// load returns when the map has all that the file can give it. If more can be appended to the file
+// as it is, load returns a writer for that.
+func (s *Syncer) load(f routeFile) *fileWriter {
+	file, err := f.fs.Open(f.path())
+	if err != nil {
+		warnIfUnreadable(f, err)
+		return nil
+	}
+	defer file.Close()
 	began := time.Now()
 	isLarge := f.isLarge()
 	s.update(func() { s.warming = isLarge })
-	if !isLarge {
-		s.loadFromPeer(ctx, f, group)
+	table := new(savedTable)
+	if isLarge {
+		table = s.beginPreview(f, file)
 	}
-	file, err := f.fs.Open(f.path())
-	if err == nil {
-		defer file.Close()
-		var previewed, loaded int
-		if isLarge {
-			previewed = s.beginPreview(f, file)
+	loaded, err := s.loadPages(io.NewSectionReader(file, 0, math.MaxInt64), f)
+	warnIfUnreadable(f, err)
+	s.table.Store(nil)
+	table.end()
+	var rest *routesync.TableWriter
+	s.withMap(func(m *rangemap.Map) {
+		s.copy.EndPreview(loaded.pages >= table.pages)
+		// If a leader has taken reports meanwhile, the file lacks them, and so must be rewritten.
+		isAsInFile := loaded.changes == m.Stamp() && loaded.purges == s.copy.End().Purges
+		if err == nil && isAsInFile && table.pages > 0 {
+			rest = s.copy.ContinueTable()
 		}
-		loaded, err = s.loadPages(io.NewSectionReader(file, 0, 1<<62), f, func() {})
-		if table := s.table.Swap(nil); table != nil {
-			table.end()
-		}
-		s.withMap(func(*rangemap.Map) { s.copy.EndPreview(loaded >= previewed) })
-		s.update(func() {}) // The leader may be up to date now.
+		s.broadcast() // The leader may be up to date now.
+	})
+	if isLarge {
+		slog.Info("loaded the saved routes", "took", time.Since(began).Round(time.Millisecond))
 	}
+	if rest == nil {
+		return nil
+	}
+	return s.continueFile(f, rest, loaded.changes, table.offsets[len(table.offsets)-1])
+}
+
+func warnIfUnreadable(f routeFile, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("some saved routes are unreadable; "+
 			"the other members and the storage nodes will supply them", "file", f.path(),
 			"error", err)
 	}
-	if isLarge {
-		slog.Info("loaded the saved routes", "took", time.Since(began).Round(time.Millisecond))
-	}
 }
 
-// beginPreview returns how many of the file's pages the preview stands for.
-func (s *Syncer) beginPreview(f routeFile, file vfs.File) (pages int) {
+// beginPreview returns a table without pages if the file cannot be previewed.
+func (s *Syncer) beginPreview(f routeFile, file vfs.File) *savedTable {
 	table, changes, err := f.openTable(file)
 	if err != nil {
-		return 0
+		return new(savedTable)
 	}
 	s.table.Store(table)
 	s.update(func() { s.copy.BeginPreview(changes) })
-	return table.pages
+	return table
 }
 
-// loadPages learns a file's pages up to the first that is damaged, and returns their number. It
-// calls onPage for each.
-func (s *Syncer) loadPages(file io.Reader, f routeFile, onPage func()) (loaded int, _ error) {
-	var refusal error
-	load := func(head routesync.Head, routes []byte) error {
+// loadOutcome counts the pages that were learned, and the changes that those made to the map. It
+// also has the number of their last purge.
+type loadOutcome struct {
+	pages   int
+	changes rangemap.Stamp
+	purges  uint64
+}
+
+// loadPages learns a file's pages up to the first that is damaged.
+func (s *Syncer) loadPages(file io.Reader, f routeFile) (loaded loadOutcome, _ error) {
+	counted := func(head routesync.Head, learn func()) {
 		s.withMap(func(m *rangemap.Map) {
-			refusal = s.copy.LoadRoutes(head, routes)
+			before := m.Stamp()
+			learn()
+			loaded.changes += m.Stamp() - before
+			loaded.purges = head.Purge.Number
 			s.warming = s.warming || m.Len() >= manyRanges
 		})
+	}
+	var refusal error
+	load := func(head routesync.Head, routes []byte) error {
+		counted(head, func() { refusal = s.copy.LoadRoutes(head, routes) })
 		return refusal
 	}
 	adopt := func(head routesync.Head, built *rangemap.Map) (ok bool) {
-		s.withMap(func(*rangemap.Map) { ok = s.copy.LoadBuilt(head, built) })
+		counted(head, func() { ok = s.copy.LoadBuilt(head, built) })
 		return ok
 	}
 	loader := newBulkLoader(load, adopt)
 	err := readPages(bufio.NewReaderSize(file, readBytes), f.header(), func(page []byte) error {
-		onPage()
 		err := loader.add(page)
 		if err == nil {
-			loaded++
+			loaded.pages++
 		}
 		return err
 	})
 	if flushErr := loader.flush(); flushErr != nil || refusal != nil {
-		return 0, errors.Join(err, flushErr)
+		return loadOutcome{}, errors.Join(err, flushErr)
 	}
 	return loaded, err
-}
-
-// ServeFile sends this member's file as it is, if that is large. A torn last page does no harm.
-func (s *Syncer) ServeFile(w http.ResponseWriter, r *http.Request) {
-	caller := r.FormValue("from")
-	f := routeFile{fs: s.dialer.Machine.FS, dir: s.dir}
-	switch {
-	case !trust.CallerFrom(r.Context()).Is(trust.Member):
-		http.Error(w, "only members may copy routes", http.StatusForbidden)
-	case !f.isLarge():
-		http.Error(w, "this member has saved few routes", http.StatusNotFound)
-	case !s.dialer.Machine.Hears(caller) || s.leavesFileToFollower(caller):
-		http.Error(w, "ask a follower", http.StatusServiceUnavailable)
-	default:
-		if file, err := f.fs.Open(f.path()); err == nil {
-			defer file.Close()
-			// The caller keeps the whole pages that it has got by any error.
-			_, _ = io.CopyBuffer(w, io.NewSectionReader(file, 0, 1<<62), make([]byte, readBytes))
-		}
-	}
-}
-
-// leavesFileToFollower keeps hundreds of megabytes off the leader's link, if it can.
-func (s *Syncer) leavesFileToFollower(caller string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for addr, p := range s.peers {
-		if s.copy.Leads() && addr != caller && p.isPulling() && !p.warming {
-			return true
-		}
-	}
-	return false
-}
-
-// loadFromPeer takes a tenth of the time that pulling the routes one by one would. It asks all
-// peers at once, and takes the first to have a file or to say that it has none. It gives up a peer
-// that sends no page for pullTimeout.
-func (s *Syncer) loadFromPeer(ctx context.Context, f routeFile, group Group) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(maxPollWait, cancel)
-	defer silence.Stop()
-	answers := make(chan *http.Response, len(group.Votes))
-	for addr := range group.Votes {
-		go func() { answers <- s.askForFile(ctx, group.Self, addr) }()
-	}
-	for range group.Votes {
-		answer := <-answers
-		if answer == nil {
-			continue
-		}
-		if answer.StatusCode == http.StatusOK {
-			began := time.Now()
-			s.update(func() { s.warming = true })
-			silence.Reset(pullTimeout)
-			_, err := s.loadPages(answer.Body, f, func() { silence.Reset(pullTimeout) })
-			slog.Info("loaded another member's routes", "from", answer.Request.URL.Host,
-				"took", time.Since(began).Round(time.Millisecond), "error", err)
-		}
-		return
-	}
-}
-
-// askForFile returns nil unless a peer has a large file, or says that it has none. The answer is
-// closed when ctx ends.
-func (s *Syncer) askForFile(ctx context.Context, self, addr string) *http.Response {
-	target := "http://" + addr + FilePath + "?from=" + url.QueryEscape(self)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-	if err != nil || addr == self {
-		return nil
-	}
-	answer, err := s.client.Do(request)
-	if err != nil {
-		return nil
-	}
-	context.AfterFunc(ctx, func() { answer.Body.Close() })
-	isClear := answer.StatusCode == http.StatusOK || answer.StatusCode == http.StatusNotFound
-	if !isClear || !s.dialer.Machine.Hears(addr) {
-		return nil
-	}
-	return answer
 }

@@ -28,7 +28,7 @@ const (
 type saver struct {
 	*Syncer
 	at routeFile
-	// current is nil until a draft has been finished in this process, and again after an error.
+	// current is nil while there is no file that may be appended to, as after an error.
 	// draft is the file that will replace it, or nil.
 	current, draft *fileWriter
 	failedAt       time.Time
@@ -90,12 +90,16 @@ func (s *saver) step(end routesync.Cursor, ranges int) (err error) {
 		s.current.close()
 		s.current = s.draft
 		s.draft = nil
-		err = s.at.fs.Rename(s.at.draftPath(), s.at.path())
-		if err == nil {
-			err = s.dialer.Machine.SyncDir(s.at.dir)
-		}
+		err = s.putDraftInPlace(s.at)
 	}
 	return err
+}
+
+func (s *Syncer) putDraftInPlace(f routeFile) error {
+	if err := f.fs.Rename(f.draftPath(), f.path()); err != nil {
+		return err
+	}
+	return s.dialer.Machine.SyncDir(f.dir)
 }
 
 func (s *saver) isRewriteDue(end routesync.Cursor, ranges int) bool {

@@ -116,10 +116,11 @@ func (s *Syncer) Run(ctx context.Context) {
 		}
 	}
 	file := routeFile{fs: s.dialer.Machine.FS, dir: s.dir, clusterID: group.ClusterID}
-	s.load(ctx, file, group)
+	s.copyFileIfMissing(ctx, file, group)
+	saver := &saver{Syncer: s, at: file, current: s.load(file)}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { (&saver{Syncer: s, at: file}).run(ctx) })
+	tasks.Go(func() { saver.run(ctx) })
 	for ok := true; ok; ok = machine.Sleep(ctx, retryEvery) {
 		group := s.currentGroup()
 		s.mu.Lock()

@@ -3,6 +3,7 @@ package routesyncer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -24,6 +25,8 @@ var errPurged = errors.New("routes have been purged since the file was begun")
 // fileWriter writes the parts of one routeFile in their order.
 type fileWriter struct {
 	file vfs.File
+	// out writes at the end of the file, which has size bytes.
+	out  io.Writer
 	size int64
 	// mu guards the range map, which table reads.
 	mu      sync.Locker
@@ -47,13 +50,32 @@ func (s *saver) beginFile() (*fileWriter, error) {
 		return nil, err
 	}
 	header := s.at.header()
-	w := &fileWriter{file: file, mu: s.mu, firstAt: int64(len(header))}
+	w := &fileWriter{file: file, out: file, mu: s.mu, firstAt: int64(len(header))}
 	s.mu.Lock()
 	w.table = s.copy.NewTable()
 	w.first = w.table.Head()
 	s.mu.Unlock()
 	w.begunAt = w.first.End
 	return w, w.write(append(header, w.firstPage(0)...))
+}
+
+// continueFile returns nil if the file cannot be opened. The file has just been loaded, up to that
+// stamp of the map, and its table ends at tableEnd.
+func (s *Syncer) continueFile(
+	f routeFile, rest *routesync.TableWriter, loaded rangemap.Stamp, tableEnd int64,
+) *fileWriter {
+	info, err := f.fs.Stat(f.path())
+	if err != nil {
+		return nil
+	}
+	file, err := f.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil
+	}
+	w := &fileWriter{file: file, out: io.NewOffsetWriter(file, info.Size()), mu: s.mu, table: rest}
+	w.saved.Next.Stamp = loaded
+	w.begunAt = loaded - min(loaded, rangemap.Stamp((info.Size()-tableEnd)/routeBytes))
+	return w
 }
 
 // firstPage has the same length for any offset, so that it can be overwritten.
@@ -110,7 +132,7 @@ func (w *fileWriter) addIndex() error {
 
 func (w *fileWriter) write(b []byte) error {
 	w.size += int64(len(b))
-	if _, err := w.file.Write(b); err != nil {
+	if _, err := w.out.Write(b); err != nil {
 		return err
 	}
 	return w.file.SyncData()

@@ -195,11 +195,7 @@ func (r *run) loseZone(ctx context.Context, row *Row) error {
 
 // awaitRoutes waits until the route of each range names that node as its leader, or any for 0.
 func (r *run) awaitRoutes(ctx context.Context, leaders map[int]uint64) error {
-	return r.awaitRoutesAt(ctx, r.Group.Members[0], leaders)
-}
-
-func (r *run) awaitRoutesAt(ctx context.Context, at *cluster.Node, leaders map[int]uint64) error {
-	c, err := dialGRPC(ctx, r, at)
+	c, err := dialGRPC(ctx, r, r.Group.Members[0])
 	if err != nil {
 		return err
 	}

@@ -67,10 +67,14 @@ func (r *run) wipeThenFailOver(ctx context.Context, row *Row) error {
 	}
 	machine.Sleep(ctx, time.Second)
 	row.addTimeSince("leader killed after", row.from)
+	gateway, err := dialRouter(ctx, r, nil)
+	if err != nil {
+		return err
+	}
+	defer gateway.close()
 	killed := time.Now()
 	leader.Kill()
-	survivor := cluster.Except(r.Group.Members, leader, follower)[0]
-	if err := r.awaitRoutesAt(ctx, survivor, map[int]uint64{r.Nodes.Ranges - 1: 0}); err != nil {
+	if _, err := gateway.locate(ctx, r.Nodes.Ranges-1); err != nil {
 		return err
 	}
 	row.addTimeSince("routes after", killed)
