@@ -19,7 +19,15 @@ func (r *reader) number() uint64 {
 	return number
 }
 
-func (r *reader) bytes() []byte { return r.take(r.number()) }
+// bytes has a shortcut for a length of one byte, since parsing a page calls it 500 times.
+func (r *reader) bytes() []byte {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return r.take(r.number())
+}
 
 func (r *reader) take(size uint64) []byte {
 	if size > uint64(len(r.rest)) {
