@@ -159,6 +159,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
 | [run-queues](run-queues.md) | Why the target's load collapsed in spite of the work gate, and what ended that. |
 | [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
+| [saved-routes](saved-routes.md) | How members answer from their files after a start, and gateways catch up from theirs. |
 | [route-feed](route-feed.md) | How gateways get all routes in advance, from servers that need not be believed. |
 | [garbage-collection](garbage-collection.md) | How old versions are collected with no outside program, and how gateways hold their snapshots. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |

@@ -42,6 +42,7 @@ func TestSavedEditionsGiveOutNoOlderOrForgedRoute(t *testing.T) {
 	var files [][]byte
 	for seed := range *seeds {
 		w := newFeedWorld(seed, reached)
+		w.readers = nil // The other storm has the mirrors, and gateways that stay.
 		gateway := w.addReader(math.MaxInt)
 		for step := range stepsPerSeed {
 			w.step()
@@ -75,4 +76,28 @@ func TestASavedBlockThatNeedsNoHashIsCaught(t *testing.T) {
 		File: "client/routefeed/saved.go", Old: "if !ref.names(b) {", New: "if b == nil {",
 		Says: "was given out after|went back|forged route|has left",
 	}.CaughtBy(t, "./internal/lab/sim/routesim", "TestSavedEditions")
+}
+
+func TestEachBoundOnChangesIsMissedWhenTakenOut(t *testing.T) {
+	t.Parallel()
+	for test, m := range map[string]mutant.Mutant{
+		"TestAServerThatDeclines": {
+			File: "saved.go", Old: "next < s.next+leastStep", New: "next+leastStep == 0",
+			Says: "never ends was asked",
+		},
+		"TestTheLogOfChanges": {
+			File: "changelog.go", Old: "l.changes.Len() > maxChanges ||", New: "",
+			Says: "the log has",
+		},
+		"TestAFollowerThatIsTooFarBehind": {
+			File: "follower.go", Old: "f.isWhole && !hasSteps", New: "false && !hasSteps",
+			Says: "it fetched",
+		},
+	} {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			m.File = "client/routefeed/" + m.File
+			m.CaughtBy(t, "./client/routefeed", test)
+		})
+	}
 }
