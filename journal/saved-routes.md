@@ -35,8 +35,8 @@ The price is that the merge sort of the loader stays, for the changes and for ol
 
 The random storm missed two mutants, because it seldom has a file whose first pages cover the watermark while its last go beyond it. A scripted test has that case.
 
-Only lookups by key and scans are previewed. Lookups by ID, pins, the feed and the planner still wait for the map. So does a leader whose own file is behind the watermark,
-or has over 32 MB of changes after its table, as after a power cut amid a flood. To keep those few, the file is rewritten once the map is calm, after one change for each 64 ranges plus 65,536.
+Only lookups by key and scans are previewed. Lookups by ID, pins, the feed and the planner still wait for the map. A leader whose file is behind the watermark hands over to a member whose file is not.
+Lookups wait too if every such file has over 32 MB of changes after its table, as after a power cut amid a flood. To keep those few, the file is rewritten once the map is calm, after one change for each 64 ranges plus 65,536.
 Since rewrites are now more frequent, changes go on being appended to the old file meanwhile. They used to be acknowledged from memory.
 
 ## A gateway's file

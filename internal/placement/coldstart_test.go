@@ -120,27 +120,39 @@ func TestALeaderAnswersFromItsFileWhileItLoadsThat(t *testing.T) {
 	want(t, "the successor's routes", g.members[2].everything(), before)
 }
 
-func TestAFileThatIsOldOrDamagedGivesNoOlderRoute(t *testing.T) {
+func TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := groupWithTables(t)
+	c := g.members[2]
+	old := c.disk.CrashClone(vfs.CrashCloneCfg{})
+	g.members[0].tell(report(100, "", "000001", 5, 1))
+	time.Sleep(time.Second)
+	g.restartSlowly(func() { c.disk = old })
+	c.deafen()
+	c.lead()
+	want(t, "a route from an old file", c.promptly(""), "none")
+	c.deaf.Store(false)
+	time.Sleep(time.Second)
+	want(t, "the route after a handover", c.promptly(""), "100/5")
+}
+
+func TestAFileThatIsDamagedGivesNoOlderRoute(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
 	g := groupWithTables(t)
 	b := g.members[1]
-	c := g.members[2]
-	old := c.disk.CrashClone(vfs.CrashCloneCfg{})
 	g.members[0].tell(report(100, "", "000001", 5, 1))
 	time.Sleep(time.Second)
 	finish := g.restartSlowly(func() {
-		c.disk = old
 		file, err := b.disk.OpenReadWrite("/routes", vfs.WriteCategoryUnspecified)
 		labtest.Must(t, err)
 		_, err = file.WriteAt([]byte("damage"), 1<<20)
 		labtest.Must(t, errors.Join(err, file.Close()))
 	})
-	c.lead()
-	want(t, "a route from an old file", c.promptly(""), "none")
 	b.lead()
-	c.resign()
 	want(t, "a route from the sound part of a file", b.promptly(""), "100/5")
 	finish()
 	want(t, "that route afterwards", b.route("").RegionEpoch.Version, 5)
@@ -231,6 +243,8 @@ func TestMutantsOfAMembersStartAreCaught(t *testing.T) {
 			"s.copy.Leads() &&", "false &&"},
 		{"TestAnEmptyMember", "the follower has sent", "syncer.go",
 			"s.copyFileIfMissing(ctx, file, group)", ""},
+		{"TestALeaderWhoseFile", "after a handover", "warmup.go",
+			"CoversPath + query", "CoversPath"},
 		{"TestAFileIsContinued", "was rewritten", "load.go", "table.pages > 0", "false"},
 		{"TestAFileIsContinued", "taken while loading", "load.go",
 			"loaded.changes == m.Stamp() &&", ""},

@@ -1,10 +1,6 @@
 package routesync
 
-import (
-	"slices"
-
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
-)
+import "github.com/ledgerline/meridian/internal/placement/rangemap"
 
 // A preview is a second Copy, which has loaded only the pages that follow the file's table. To find
 // a key's route, it also learns the table's route for that key. It then has for the key what the
@@ -48,13 +44,15 @@ func (c *Copy) ownStamp() rangemap.Stamp {
 
 // MayPreview says that the preview has every route that was given out, and the map not yet.
 func (t *Term) MayPreview() bool {
-	c := t.copy
-	if c.preview == nil || t.lost || t.isUpToDate || c.preview.purge.Number != c.purge.Number {
+	return !t.lost && !t.isUpToDate && t.copy.PreviewCovers(t.inherited, t.copy.purge.Number)
+}
+
+// PreviewCovers says that a preview covers some positions, and has had so many purges.
+func (c *Copy) PreviewCovers(positions []Position, purges uint64) bool {
+	if c.preview == nil || c.preview.purge.Number != purges {
 		return false
 	}
-	return !slices.ContainsFunc(t.inherited, func(p Position) bool {
-		return !c.preview.coverage.Covers(p)
-	})
+	return len(c.preview.coverage.Lacks(positions)) == 0
 }
 
 // Preview returns the route to a key, if MayPreview is true and the route is known. inTable is what

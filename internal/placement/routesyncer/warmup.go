@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/machine"
@@ -79,7 +80,8 @@ func (s *Syncer) IsLoading(addr string) bool {
 }
 
 // ServeCovers answers a leader that lacks some positions. It answers 200 if this member covers
-// them, and has so many routes that a handover is faster than pulling them.
+// them, and has so many routes that a handover is faster than pulling them. A leader that
+// cannot answer from its own file names its last purge, and then this member's file will do too.
 func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
 	var positions []routesync.Position
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pageBytes)).Decode(&positions)
@@ -90,6 +92,9 @@ func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	covers := len(s.copy.Coverage().Lacks(positions)) == 0 && s.copy.Map.Len() >= manyRanges
 	ready := covers && s.group.ClusterID != 0
+	if purges, err := strconv.ParseUint(r.URL.Query().Get("purges"), 10, 64); err == nil {
+		ready = ready || s.copy.PreviewCovers(positions, purges)
+	}
 	s.mu.Unlock()
 	if !ready {
 		http.Error(w, "this member is no better placed", http.StatusServiceUnavailable)
@@ -149,9 +154,13 @@ func (t *Term) askWhoCovers(ctx context.Context) string {
 	s := t.syncer
 	var lacking []routesync.Position
 	patience := pullTimeout
+	var query string
 	settled := func() bool {
+		query = ""
 		if t.core.MayPreview() {
 			patience = digestGrace // A silent member must not hold the preview up for long.
+		} else if !t.core.Lost() {
+			query = "?purges=" + strconv.FormatUint(s.copy.End().Purges, 10)
 		}
 		lacking = t.core.Lacking()
 		return !t.isCold()
@@ -166,7 +175,7 @@ func (t *Term) askWhoCovers(ctx context.Context) string {
 	answers := make(chan string, len(group.Votes))
 	for addr, votes := range group.Votes {
 		go func() {
-			if votes && addr != group.Self && s.covers(ctx, addr, body) {
+			if votes && addr != group.Self && s.covers(ctx, addr, query, body) {
 				answers <- addr
 			} else {
 				answers <- ""
@@ -181,8 +190,8 @@ func (t *Term) askWhoCovers(ctx context.Context) string {
 	return ""
 }
 
-func (s *Syncer) covers(ctx context.Context, addr string, body []byte) bool {
-	url := "http://" + addr + CoversPath
+func (s *Syncer) covers(ctx context.Context, addr, query string, body []byte) bool {
+	url := "http://" + addr + CoversPath + query
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return false

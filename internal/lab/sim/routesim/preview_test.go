@@ -184,11 +184,11 @@ func TestEachRuleOfPreviewsIsMissedWhenTakenOut(t *testing.T) {
 	const preview = "preview.go"
 	for name, m := range map[string]mutant.Mutant{
 		"any file is previewed": {
-			File: preview, Old: "!c.preview.coverage.Covers(p)", New: "false",
+			File: preview, Old: "Lacks(positions)) == 0", New: "Lacks(positions)) >= 0",
 		},
-		"a recovery is ignored": {File: preview, Old: " || t.lost", New: ""},
+		"a recovery is ignored": {File: preview, Old: "!t.lost && ", New: ""},
 		"a purge is ignored": {
-			File: preview, Old: " || c.preview.purge.Number != c.purge.Number", New: "",
+			File: preview, Old: " || c.preview.purge.Number != purges", New: "",
 			Says: "a purged route|was given out after",
 		},
 		"no watermark is awaited": {
