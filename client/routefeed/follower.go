@@ -132,8 +132,9 @@ func (f *Follower) takeHead(q *Request, in *reader) (err error) {
 	case head.Date <= q.After:
 		return fmt.Errorf("%w: it is older than the request", ErrFalse)
 	}
-	if hasSteps := len(in.rest) > 0; f.isWhole && !hasSteps && head.Root != f.head.Root {
-		// The steps are too many or too large, so catch up as if from a file.
+	lacksSteps := len(in.rest) == 0 && head.Root != f.head.Root
+	if f.isWhole && lacksSteps && f.table.memoryBytes > fetchBytes {
+		// Catch up as if from a file. A small table is as soon fetched again.
 		f.saved = newSaved(f.head, f.table.clone())
 	}
 	f.isWhole = false

@@ -144,7 +144,7 @@ func TestAGatewayThatRestartsIsSentOnlyTheChangedRecords(t *testing.T) {
 }
 
 func TestAFollowerThatIsTooFarBehindForStepsFetchesNoPage(t *testing.T) {
-	c := newCluster(5000)
+	c := newCluster(10_000)
 	f := NewFollower(7, nil, math.MaxInt)
 	catchUp := func() (fetched int) {
 		q := f.Poll(0)

@@ -90,7 +90,7 @@ func TestEachBoundOnChangesIsMissedWhenTakenOut(t *testing.T) {
 			Says: "the log has",
 		},
 		"TestAFollowerThatIsTooFarBehind": {
-			File: "follower.go", Old: "f.isWhole && !hasSteps", New: "false && !hasSteps",
+			File: "follower.go", Old: "f.isWhole && lacksSteps", New: "false && lacksSteps",
 			Says: "it fetched",
 		},
 	} {
