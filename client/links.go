@@ -202,9 +202,6 @@ func (c *Client) start(ownZone zone.Name) {
 		RandomSeed: rand.Uint64(),
 		MinRetry:   c.minRetry,
 	})
-	if c.socket != nil && !c.polled {
-		go c.readDatagrams()
-	}
 	// The first review comes at a random time. Otherwise gateways that were started together would
 	// all send their CheckIns, and change their frontends, at the same moment.
 	c.links.reviewer = time.AfterFunc(rand.N(gateway.ReviewEvery), c.review)
@@ -289,7 +286,7 @@ func (c *Client) markConnected() {
 
 // review calls Gateway.Review, and sets its timer again, until Close.
 func (c *Client) review() {
-	if c.polled && c.socket != nil {
+	if c.polled && c.loop == nil && c.socket != nil {
 		c.readWaiting() // Nobody polls an idle client for the answers to its CheckIns.
 	}
 	c.mu.Lock()

@@ -15,6 +15,9 @@ type Observation struct {
 	// Held is the part of RoundTrip for which the frontend had the batch, mostly to wait for its
 	// quorum check.
 	Held time.Duration
+	// Unread is the part of RoundTrip for which the answer lay in this machine's socket. If that is
+	// long, this process is short of processors. It is zero if it is not known.
+	Unread time.Duration
 	// Retries is how often the client had asked again before this answer came.
 	Retries int
 	// Err says why a relay's answer was refused, and then only Frontend is set. The client has left

@@ -1,8 +1,8 @@
 package client
 
-// By default a goroutine reads the answers, and a timer sends what falls due. Each answer then
-// costs an epoll event and a switch of goroutines. A gateway that has an event loop of its own can
-// do both jobs from that loop instead.
+// By default goroutines read the answers, and send what falls due (package eventloop). Each answer
+// then costs an epoll event and a switch of goroutines. A gateway that has an event loop of its own
+// can do both jobs from that loop instead.
 
 import "time"
 
@@ -26,7 +26,7 @@ func (c *Client) Poll() (wait time.Duration, isBusy bool) {
 	now := c.now()
 	if c.expectsAnswer(now) && c.socket != nil {
 		c.mu.Unlock()
-		c.readOne(c.socket)
+		c.readOne()
 		c.mu.Lock()
 	}
 	if c.waker.at != 0 && c.waker.at <= now {

@@ -19,34 +19,27 @@ const lookGap = 100 * time.Microsecond
 
 var packets = sync.Pool{New: func() any { return new(fastlane.Packet) }}
 
-// readDatagrams runs until the socket is closed.
-func (c *Client) readDatagrams() {
-	packet := new(fastlane.Packet)
-	c.socket.receive(packet.Bytes[:], func(n int) bool { return c.takeDatagram(packet, n) })
-}
-
-// takeDatagram takes the first n bytes of a packet, and reports whether another may have arrived.
-func (c *Client) takeDatagram(packet *fastlane.Packet, n int) (more bool) {
+// takeDatagram takes the first n bytes of a packet. arrived is the kernel's stamp, or zero.
+func (c *Client) takeDatagram(packet *fastlane.Packet, n int, arrived time.Time) {
 	f, ok := fastlane.Parse(packet.Bytes[:n])
 	if !ok {
-		return true
+		return
 	}
 	c.mu.Lock()
 	from, session := c.links.take(c.gateway.Current(), packet, &f)
 	if session != nil && f.Kind == fastlane.Roster {
 		c.takeRoster(from, session, f)
 	}
-	// The reader is woken once for all that has arrived, and Routes may lie behind an Answer.
-	return c.answerAndUnlock(from, session, f) || c.openLookups.Load() > 0
+	c.answerAndUnlock(from, session, f, arrived)
 }
 
-// readOne takes a datagram from a socket, and reports whether there was one.
-func (c *Client) readOne(from *socket) bool {
+// readOne takes a datagram from the socket, and reports whether there was one.
+func (c *Client) readOne() bool {
 	packet := packets.Get().(*fastlane.Packet)
 	defer packets.Put(packet)
-	n, ok := from.tryReceive(packet.Bytes[:])
+	n, arrived, ok := c.socket.tryReceive(packet.Bytes[:])
 	if ok {
-		c.takeDatagram(packet, n)
+		c.takeDatagram(packet, n, arrived)
 	}
 	return ok
 }
@@ -67,7 +60,7 @@ func (c *Client) readIfOverdue(now time.Duration) time.Duration {
 // readWaiting takes the datagrams that have arrived.
 func (c *Client) readWaiting() {
 	for range batch.Window { // A flood of datagrams must not keep a caller here.
-		if !c.readOne(c.socket) {
+		if !c.readOne() {
 			break
 		}
 	}

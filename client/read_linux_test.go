@@ -118,3 +118,23 @@ func TestALoneCallersLostBatchesAreSentAgain(t *testing.T) {
 		mustGetTimestamp(t, c)
 	}
 }
+
+func TestAnAnswersWaitInTheSocketIsTheClientsOwn(t *testing.T) {
+	const lateBy = 20 * time.Millisecond
+	observed := make(chan client.Observation, 1)
+	c, frontend := dialDatagramFrontend(t, client.NeverRetry(),
+		client.WithObserver(func(o client.Observation) { observed <- o }))
+	for range 100 { // The kernel takes a moment to turn its stamps on.
+		c.Request(receiverFunc(func() {
+			c.Request(receiverFunc(func() {}), 0)
+			<-frontend.answered
+			<-frontend.answered
+			time.Sleep(lateBy)
+		}), 0)
+		<-observed
+		if o := <-observed; o.Unread >= lateBy && o.Unread < o.RoundTrip {
+			return
+		}
+	}
+	t.Error("no answer was known to have lain unread")
+}

@@ -275,9 +275,6 @@ type guardedLookups struct {
 }
 
 func (g guardedLookups) LookUp(ctx context.Context, keys []byte) ([]byte, error) {
-	open := &g.sessions.client.openLookups
-	open.Add(1)
-	defer open.Add(-1)
 	routes, err := g.LookUpByErrand(ctx, keys, g.sessions.hedgeBudget.forErrand())
 	return routes, cmp.Or(g.sessions.checkBelieved(g.Calls), err)
 }

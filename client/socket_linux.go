@@ -2,62 +2,58 @@ package client
 
 import (
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// socket sends and receives datagrams with one raw system call each (sendto and recvfrom). That
-// saves two costs of net.UDPConn on the path of every timestamp. The calls never block, so the Go
-// scheduler need not be told of them. And when no other answer is expected, the reader goes back to
-// sleep without a second recvfrom to find the socket empty.
+// socket sends and receives datagrams with one raw system call each (sendto and recvmsg). The
+// calls never block, so the Go scheduler need not be told of them. Go's network poller does not
+// watch the socket: an event loop does.
 type socket struct {
 	// mu keeps fd from being closed, and so from naming another file, during a system call.
 	mu sync.Mutex
 	fd uintptr
-
 	// mayHaveBounces says that a call has failed, perhaps to report an ICMP error.
-	mayHaveBounces atomic.Bool
-
-	// conn is nil in a polled socket.
-	conn *net.UDPConn
-	raw  syscall.RawConn
+	mayHaveBounces bool
 }
 
-// newSocket takes conn over. A polled socket is withdrawn from epoll, and has no receive.
-func newSocket(conn *net.UDPConn, isPolled bool) (*socket, error) {
+// newSocket takes conn over.
+func newSocket(conn *net.UDPConn, _ bool) (*socket, error) {
+	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{conn: conn, raw: raw}
-	if err := raw.Control(s.adopt); err != nil || !isPolled {
-		return s, err
-	}
-	defer conn.Close()
-	fd, _, errno := syscall.Syscall(syscall.SYS_FCNTL, s.fd, syscall.F_DUPFD_CLOEXEC, 0)
-	if errno != 0 {
+	s := new(socket)
+	var errno syscall.Errno
+	err = raw.Control(func(fd uintptr) {
+		s.fd, _, errno = syscall.Syscall(syscall.SYS_FCNTL, fd, syscall.F_DUPFD_CLOEXEC, 0)
+	})
+	if err != nil {
+		return nil, err
+	} else if errno != 0 {
 		return nil, errno
 	}
-	return &socket{fd: fd}, nil
+	setOptions(int(s.fd))
+	return s, nil
 }
 
-// adopt also sets the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP
-// ID from a shared counter, and cores contend for that. And it asks for ICMP errors, which tell at
-// once that a frontend's process has died.
-func (s *socket) adopt(fd uintptr) {
-	s.fd = fd
-	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_MTU_DISCOVER,
+// setOptions sets the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP
+// ID from a shared counter, and cores contend for that. It asks for ICMP errors, which tell at once
+// that a frontend's process has died, and for the time at which each datagram has arrived.
+func setOptions(fd int) {
+	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_IP, syscall.IP_MTU_DISCOVER,
 		syscall.IP_PMTUDISC_DO)
-	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_RECVERR, 1)
-	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1)
+	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_IP, syscall.IP_RECVERR, 1)
+	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1)
+	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 }
 
 // send may lose the datagram, as the network may.
@@ -78,54 +74,52 @@ func (s *socket) send(datagram []byte, to netip.AddrPort) {
 		if errno == 0 {
 			return
 		}
-		s.mayHaveBounces.Store(true)
+		s.mayHaveBounces = true
 	}
 }
 
-// receive reads datagrams into buffer, and calls take for each, until the socket is closed. take
-// returns whether another datagram may have arrived already. If not, receive waits for epoll.
-func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
-	readAll := func(fd uintptr) (stop bool) {
-		for {
-			if n, ok := s.read(fd, buffer); !ok || !take(n) {
-				return false
-			}
-		}
-	}
-	// Go also fails the wait if an ICMP error arrives while the send buffer is full.
-	for !errors.Is(s.raw.Read(readAll), net.ErrClosed) {
-		time.Sleep(lookGap)
-	}
-}
+// readUnlessWatched has nothing to do on Linux.
+func (*socket) readUnlessWatched(func(*fastlane.Packet, int, time.Time)) {}
 
-// tryReceive reads a datagram if one has arrived. It may be called while receive runs.
-func (s *socket) tryReceive(buffer []byte) (n int, ok bool) {
+// tryReceive reads a datagram if one has arrived. It also returns those of our own datagrams that
+// have bounced, as ICMP errors quote them.
+func (s *socket) tryReceive(buffer []byte) (n int, arrived time.Time, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.read(s.fd, buffer)
+	for range batch.Window { // A flood of errors must not keep the caller here.
+		if s.mayHaveBounces {
+			size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, s.fd,
+				uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)),
+				syscall.MSG_ERRQUEUE, 0, 0)
+			if errno == 0 {
+				return int(size), time.Time{}, true
+			}
+			s.mayHaveBounces = false
+		}
+		n, arrived, errno := receiveWithStamp(s.fd, buffer)
+		if errno == 0 || errno == syscall.EAGAIN || errno == syscall.EBADF {
+			return n, arrived, errno == 0
+		}
+		s.mayHaveBounces = true
+	}
+	return 0, time.Time{}, false
 }
 
-// read also returns those of our own datagrams that have bounced, as ICMP errors quote them.
-func (s *socket) read(fd uintptr, buffer []byte) (n int, ok bool) {
-	recv := func(flags uintptr) (int, syscall.Errno) {
-		size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd,
-			uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
-		return int(size), errno
+func receiveWithStamp(fd uintptr, buffer []byte) (n int, arrived time.Time, _ syscall.Errno) {
+	var control struct {
+		syscall.Cmsghdr
+		stamp syscall.Timespec
 	}
-	for range batch.Window { // A flood of errors must not keep the caller here.
-		if s.mayHaveBounces.Load() && s.mayHaveBounces.Swap(false) {
-			if n, errno := recv(syscall.MSG_ERRQUEUE); errno == 0 {
-				s.mayHaveBounces.Store(true)
-				return n, true
-			}
-		}
-		n, errno := recv(0)
-		if errno == 0 || errno == syscall.EAGAIN || errno == syscall.EBADF {
-			return n, errno == 0
-		}
-		s.mayHaveBounces.Store(true)
+	vector := syscall.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	message := syscall.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	size, _, errno := syscall.RawSyscall(syscall.SYS_RECVMSG, fd,
+		uintptr(unsafe.Pointer(&message)), 0)
+	if errno == 0 && control.Type == syscall.SCM_TIMESTAMPNS {
+		arrived = time.Unix(control.stamp.Unix())
 	}
-	return 0, false
+	return int(size), arrived, errno
 }
 
 func (s *socket) descriptor() int { return int(s.fd) }
@@ -133,15 +127,9 @@ func (s *socket) descriptor() int { return int(s.fd) }
 // noDescriptor is -1, with which every system call fails.
 const noDescriptor = ^uintptr(0)
 
-// Close waits for receive to return.
 func (s *socket) Close() {
 	s.mu.Lock()
-	fd := s.fd
+	defer s.mu.Unlock()
+	_ = syscall.Close(int(s.fd)) // It fails only if the socket has been closed before.
 	s.fd = noDescriptor
-	s.mu.Unlock()
-	if s.conn == nil {
-		_ = syscall.Close(int(fd)) // It fails only if the socket has been closed before.
-		return
-	}
-	s.conn.Close()
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // socket is the portable form of the one in socket_linux.go.
@@ -24,19 +27,21 @@ func (s *socket) send(datagram []byte, to netip.AddrPort) {
 	_, _ = s.WriteToUDPAddrPort(datagram, to)
 }
 
-// receive reads into buffer until the socket is closed.
-func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
-	for {
-		n, err := s.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
+// readUnlessWatched starts a goroutine that reads until the socket is closed.
+func (s *socket) readUnlessWatched(take func(_ *fastlane.Packet, n int, arrived time.Time)) {
+	go func() {
+		for packet := new(fastlane.Packet); ; {
+			n, err := s.Read(packet.Bytes[:])
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			take(packet, n, time.Time{})
 		}
-		take(n)
-	}
+	}()
 }
 
 // tryReceive finds nothing, since package net cannot read without waiting.
-func (s *socket) tryReceive([]byte) (n int, ok bool) { return 0, false }
+func (s *socket) tryReceive([]byte) (n int, arrived time.Time, ok bool) { return 0, arrived, false }
 
-// descriptor is never called, since only a polled client has an EventLoop.
+// descriptor gives an event loop nothing to watch.
 func (s *socket) descriptor() int { return -1 }

@@ -57,6 +57,12 @@ func (q *Queue[T]) pacedUntil(last time.Duration) time.Duration {
 	return max(last+q.interval, q.lingersUntil())
 }
 
+// IsGathering says that the latest request waits for the same moment as an earlier one did.
+func (q *Queue[T]) IsGathering() bool {
+	gathered := q.tail - q.unsent
+	return gathered > 1 && gathered != Plenty && !q.isFull(q.unsent, q.tail)
+}
+
 // IsLingering says whether requests wait for nothing but the end of their linger or pause.
 func (q *Queue[T]) IsLingering() bool {
 	return q.head == q.unsent && q.unsent < q.tail && q.lingersUntil() != 0

@@ -35,6 +35,8 @@ type fleet struct {
 	// A packet takes latency, an exponential draw of jitter, and zoneGap/2 between zones.
 	latency, jitter, zoneGap time.Duration
 	loss                     float64
+	// unread is how long each answer lies in its gateway's socket.
+	unread time.Duration
 	// namesZones tells the gateways their own zones, and those of the frontends.
 	namesZones bool
 	// size is what the members report. Zero makes them members of release 0.1.1.
@@ -297,11 +299,17 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 			if fe.pausesEvery > 0 && q.Serial%fe.pausesEvery <= fe.morePauses {
 				answer.Interval = cmp.Or(fe.pause, fastlane.MaxInterval)
 			}
-			f.send(c, fe, func() {
+			answer.Unread = f.unread
+			read := func() {
 				if to.Session == session {
 					c.receive(to, answer)
 				}
-			})
+			}
+			if f.unread == 0 {
+				f.send(c, fe, read)
+			} else {
+				f.send(c, fe, func() { f.after(f.unread, read) })
+			}
 		})
 	})
 }

@@ -266,19 +266,23 @@ type Answer struct {
 	// Interval is the least time to the next batch, and Held is how long the frontend had this
 	// one. Older frontends leave both zero.
 	Interval, Held time.Duration
+	// Unread is how long the answer has lain in the gateway's socket, if that is known. It may be
+	// from a wall clock, and so be absurd.
+	Unread time.Duration
 }
 
 // Outcome is what came of an answer.
 type Outcome struct {
 	// RoundTrip is zero for a duplicate, and for an answer that is too late to be recognised.
 	RoundTrip time.Duration
+	// Unread is the part of that which is the gateway's own lateness.
+	Unread time.Duration
 	// Wait is that of the oldest request that was served, and Retries were sent meanwhile.
 	Wait    time.Duration
 	Retries int
 	// WentBack says that the timestamps are not above one received before, and must not be used.
 	WentBack bool
-	// More says that another answer may have arrived already. If it is false, the owner can save
-	// the system call that would look for one.
+	// More says that another answer may follow.
 	More bool
 }
 
@@ -301,6 +305,10 @@ func (g *Gateway[T]) Answer(
 	}
 	if known {
 		outcome.RoundTrip = max(now-sent.at, 1)
+		if answer.Unread < 0 || answer.Unread >= outcome.RoundTrip-answer.Held {
+			answer.Unread = 0
+		}
+		outcome.Unread = answer.Unread
 		g.learn(now, from, sent, answer, useful)
 	}
 	if !useful {
@@ -312,7 +320,9 @@ func (g *Gateway[T]) Answer(
 	if !outcome.WentBack {
 		g.highest = max(g.highest, answer.Last)
 	}
-	outcome.Wait = g.queue.Answer(now, answer.Serial, answer.Last, give)
+	// A late reader would take its own lateness for a long path, and send more batches at once.
+	arrivedAt := now - outcome.Unread
+	outcome.Wait = g.queue.Answer(arrivedAt, answer.Serial, answer.Last, give) + outcome.Unread
 	_, awaitingAnswer := g.queue.RetryAt()
 	outcome.More = awaitingAnswer || now < g.extraSentAt+maxHedgeDelay
 	return outcome
@@ -333,7 +343,9 @@ func (g *Gateway[T]) learn(
 	// A request first waits for its batch to be sent, for up to the longer of the round trip and
 	// the interval, and then for a round trip. The cost by which frontends are compared is half of
 	// that longest wait, so without pacing it is just the round trip.
-	cost := max((roundTrip+max(roundTrip, answer.Interval))/2, 1)
+	costOf := func(took time.Duration) time.Duration {
+		return max((took+max(took, answer.Interval))/2, 1)
+	}
 	if from == c.current && !sent.retry {
 		g.hedger.notePause(roundTrip, !useful)
 		// A hedge was needless if this answer came first after all. It also counts as needless if
@@ -343,11 +355,13 @@ func (g *Gateway[T]) learn(
 		if answer.Interval > 0 {
 			g.hedger.pacedUntil = now + pacedMemory
 		}
-		c.waits.measure(cost, roundTrip-answer.Held)
+		// No other frontend would cure the gateway's own lateness. In a race it cancels out.
+		untilArrival := roundTrip - answer.Unread
+		c.waits.measure(costOf(untilArrival), untilArrival-answer.Held)
 		c.waits.held.note(now, min(answer.Held, roundTrip))
 	}
 	from.pauses.note(now, answer.Interval)
-	c.race.record(from, sent.serial, cost)
+	c.race.record(from, sent.serial, costOf(roundTrip))
 	c.settleRace(now)
 	if from == c.current {
 		c.isSilent = false
@@ -386,6 +400,10 @@ func (g *Gateway[T]) Linger(by *Frontend, linger time.Duration) {
 		g.queue.Linger(linger)
 	}
 }
+
+// IsGathering says that the request which has just been added has not moved the time that Tick
+// returned, so that Tick need not be called before that time.
+func (g *Gateway[T]) IsGathering() bool { return g.queue.IsGathering() }
 
 // IsLingering says whether the time that Tick returned is that of a lingering batch.
 func (g *Gateway[T]) IsLingering() bool { return g.queue.IsLingering() }

@@ -64,3 +64,12 @@ func TestGatewaysLeaveASlowFrontendAtSaturationToo(t *testing.T) {
 	f.run(3 * time.Second)
 	f.wantBetween("its share", f.run(time.Second).share(slow), 0, 0.05)
 }
+
+func TestALateReaderSendsNoMoreThanOneBatchInARoundTrip(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 0)
+	f.unread = 10 * ms
+	f.start(20, 2000)
+	f.run(2 * time.Second)
+	f.wantBetween("batches from each gateway", float64(f.run(time.Second).batches)/20, 50, 100)
+}

@@ -308,7 +308,10 @@ func TestMutantsOfErrandsAreCaught(t *testing.T) {
 		mutant.Caught(t, "./client", "^TestTheRetriesOfErrands", "were retried", edit)
 	})
 	t.Run("routes lie unread", func(t *testing.T) {
-		edit := mutant.Edit{File: "client/read.go", Old: " || c.openLookups.Load() > 0", New: ""}
-		mutant.Caught(t, "./client", "^TestRoutesThatLieBehind", "lie unread", edit)
+		edit := mutant.Edit{
+			File: "client/eventloop/sockets_linux.go",
+			Old:  "Events: syscall.EPOLLIN", New: "Events: syscall.EPOLLIN | 1<<31",
+		}
+		mutant.Caught(t, "./client/eventloop", "^TestADatagramThatLiesBehind", "lies unread", edit)
 	})
 }

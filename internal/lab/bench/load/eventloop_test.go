@@ -11,34 +11,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
-func TestOnlyAClientsLatestTimerFires(t *testing.T) {
-	l := &eventLoop{began: time.Now()}
-	set := func(hours ...time.Duration) *seat {
-		s := &seat{loop: l}
-		for _, hour := range hours {
-			if hour == 0 {
-				s.WakeAt(time.Time{})
-			} else {
-				s.WakeAt(l.began.Add(hour * time.Hour))
-			}
-		}
-		return s
-	}
-	putOff := set(1, 4)
-	broughtForward := set(5, 2)
-	setAgain := set(1, 0, 3)
-	set(1, 0)
-	for hour, want := range []*seat{nil, nil, broughtForward, setAgain, putOff, nil} {
-		now := time.Duration(hour) * time.Hour
-		if l.takeDue(now) != want || l.takeDue(now) != nil {
-			t.Fatalf("the wrong timer fired in hour %d", hour)
-		}
-	}
-	if len(l.alarms) > 0 {
-		t.Fatalf("%d alarms are left", len(l.alarms))
-	}
-}
-
 func TestStagesAddUpToTheWait(t *testing.T) {
 	const us = time.Microsecond
 	m := milestones{

@@ -7,8 +7,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 )
 
-// requestsPerTrace is how many requests a polled client gets for each one that is traced. A trace
-// costs a system call.
+// requestsPerTrace is how many requests a polled client gets for each one that is traced.
 const requestsPerTrace = 64
 
 // Stage is a part of a request's wait. The stages follow each other, and add up to the wait.
@@ -124,17 +123,14 @@ func (g *ownGateway) endDelivery(o client.Observation) {
 	// The client read the clock just before it delivered the first request of the answer.
 	sent := g.firstDeliveredAt - o.RoundTrip
 	g.delivered = 0
+	if w.loop == nil {
+		w.sampleReadLag(o.Unread)
+	}
 	if len(g.traced) == 0 {
 		return
 	}
 	late := g.seat.lateness(w.start.Add(sent))
-	// An answer that the loop has not read came over TCP, and its time of arrival is not known.
-	arrived := g.firstDeliveredAt
-	if w.loop.serving.Load() == &g.seat {
-		// The kernel's stamp is by the wall clock, so only its distance from the present is used.
-		now := time.Now()
-		arrived = now.Sub(w.start) - now.Sub(g.seat.lastArrival())
-	}
+	arrived := g.firstDeliveredAt - o.Unread
 	for _, r := range g.traced {
 		r.sent = sent
 		r.late = late

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/client/eventloop"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 )
 
@@ -55,8 +56,8 @@ type worker struct {
 	// lookups counts the lookups that are waiting, and starting the gateways that are.
 	lookups, starting atomic.Int64
 	highest           *highest
-	loop              *eventLoop // It is nil unless the clients are polled.
-	spare             chan *tick // Ticks that have been sent, to be used again.
+	loop              *eventloop.Loop // It is nil unless the clients are polled.
+	spare             chan *tick      // Ticks that have been sent, to be used again.
 
 	// scheduleMu guards the next five fields. The schedule is nil except while run is running.
 	scheduleMu sync.Mutex
@@ -132,7 +133,7 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 	}
 	if s.Plan.Client == PolledClient {
 		var err error
-		w.loop, err = newEventLoop()
+		w.loop, err = eventloop.New()
 		if err != nil {
 			return nil, err
 		}
@@ -169,7 +170,7 @@ func (w *worker) close() {
 		}
 	}
 	if w.loop != nil {
-		w.loop.close()
+		w.loop.Close()
 	}
 }
 
@@ -255,9 +256,8 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 func (w *worker) spins() bool { return w.share.Cores != nil || w.loop != nil }
 
 // sleep lets the clients run. The timer is read through the same poller as their sockets, so it is
-// noticed as late as an answer is. That lag is sampled once for every requestsPerSample requests.
+// noticed as late as a stock client's answer is.
 func (w *worker) sleep(timer *preciseTimer) error {
-	const requestsPerSample = 32
 	pause := maxSleep
 	if next := w.schedule.next(); next < w.end {
 		pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
@@ -269,12 +269,19 @@ func (w *worker) sleep(timer *preciseTimer) error {
 	w.scheduleMu.Unlock()
 	err := timer.sleep(pause)
 	w.scheduleMu.Lock()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for ; w.unsampled >= requestsPerSample; w.unsampled -= requestsPerSample {
-		w.current.ReadLags.add(time.Since(w.start) - wakeAt)
+	if w.share.Plan.Client == StockClient {
+		w.note(func(*tick) { w.sampleReadLag(time.Since(w.start) - wakeAt) })
 	}
 	return err
+}
+
+// sampleReadLag counts a lag once for every so many requests that have been made since the last.
+// The caller holds mu.
+func (w *worker) sampleReadLag(lag time.Duration) {
+	const requestsPerSample = 32
+	for ; w.unsampled >= requestsPerSample; w.unsampled -= requestsPerSample {
+		w.current.ReadLags.add(lag)
+	}
 }
 
 // sendDue returns how many requests had fallen due.

@@ -85,6 +85,7 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 	caught("TestAnElectionAtSaturation", "retries", "hedge.go", "isLazy && retries > 0", "false")
 	caught("TestEquallySaturated", "extra messages", "race.go",
 		"case c.isAsBusy(f):", "case false:")
+	caught("TestALateReader", "batches", "gateway.go", "now - outcome.Unread", "now")
 	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
 		"c.waits.recent <= interval && ", "")
 }

@@ -18,8 +18,8 @@
 //   - A process is the goroutines that descend from one call of a program's main (process.go). In
 //     a stopped process they park as soon as they wake. That is SIGSTOP and, with the process's
 //     descriptors closed, SIGKILL.
-//   - Sockets, pipes, eventfds and timerfds are queues in memory (stream.go, udp.go and
-//     descriptors.go). A packet takes 100 to 200 µs, and none leaves the process.
+//   - Sockets, pipes, eventfds, timerfds and epoll sets are in memory (stream.go, udp.go, epoll.go
+//     and descriptors.go). A packet takes 100 to 200 µs, and none leaves the process.
 //   - Files are real, but are never synced (files.go).
 //   - Any other system call, program or file under /proc ends the test, with its name and a stack.
 //

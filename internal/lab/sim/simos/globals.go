@@ -11,6 +11,7 @@ import (
 	"sync"
 	_ "unsafe" // for go:linkname
 
+	"github.com/ledgerline/meridian/client/eventloop"
 	"github.com/ledgerline/meridian/internal/logqueue"
 )
 
@@ -48,6 +49,7 @@ func newGlobals(args, env []string) []global {
 		own(&defaultLog, log.New(os.Stderr, "", log.LstdFlags)),
 		own(&defaultSlog, firstSlog),
 		own(&pebbleLocks.files, nil),
+		own(&eventloop.Shared, new(eventloop.Pool)),
 		own(&logqueue.Stderr, logqueue.New(os.Stderr)),
 	}
 }

@@ -45,7 +45,8 @@ func serve(c *call) (int, unix.Errno) {
 		unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_ACCEPT4, unix.SYS_CONNECT, unix.SYS_SHUTDOWN,
 		unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT,
 		unix.SYS_SENDTO, unix.SYS_RECVFROM, unix.SYS_SENDMSG, unix.SYS_RECVMSG,
-		unix.SYS_SENDMMSG, unix.SYS_RECVMMSG, unix.SYS_TIMERFD_SETTIME:
+		unix.SYS_SENDMMSG, unix.SYS_RECVMMSG, unix.SYS_TIMERFD_SETTIME,
+		unix.SYS_EPOLL_CTL, unix.SYS_EPOLL_PWAIT:
 		fd := current.resolve(c.int(0))
 		if fd >= firstFD {
 			return serveDescriptor(c, fd)
@@ -70,6 +71,8 @@ func serve(c *call) (int, unix.Errno) {
 		return open(&eventFD{count: uint64(c.int(0))}, c.int(1)), 0
 	case unix.SYS_TIMERFD_CREATE:
 		return open(&timerFD{due: never}, c.int(1)), 0
+	case unix.SYS_EPOLL_CREATE1:
+		return open(newEpollSet(), 0), 0
 	case unix.SYS_PPOLL:
 		return ppoll(slice[unix.PollFd](c, 0), arg[unix.Timespec](c, 2)), 0
 

@@ -138,7 +138,8 @@ func (s *udpSocket) serve(c *call) (int, unix.Errno) {
 		case option{unix.IPPROTO_IP, unix.IP_RECVERR}:
 			s.wantsBounces = true
 			return 0, 0
-		case option{unix.IPPROTO_IPV6, unix.IPV6_RECVERR}:
+		case option{unix.IPPROTO_IPV6, unix.IPV6_RECVERR},
+			option{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS}:
 			return 0, unix.ENOPROTOOPT
 		case option{unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF}:
 			return 0, s.steer(arg[unix.SockFprog](c, 3))

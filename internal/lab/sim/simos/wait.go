@@ -24,6 +24,8 @@ func linkDelay() time.Duration { return 100*time.Microsecond + rand.N(100*time.M
 type sleeper struct {
 	timer *time.Timer
 	until instant
+	// onward, if it is set, makes this no goroutine but an epoll set, whose sleepers those are.
+	onward *sleepers
 }
 
 // sleepers are those that wait for one file.
@@ -41,7 +43,9 @@ func (s *sleepers) wakeBy(at instant) {
 }
 
 func (s *sleeper) wakeBy(at instant) {
-	if at < s.until {
+	if s.onward != nil {
+		s.onward.wakeBy(at)
+	} else if at < s.until {
 		s.until = at
 		s.timer.Reset(time.Duration(at - now()))
 	}

@@ -1,10 +1,10 @@
 //go:build !linux
 
-package client
+package eventloop
 
 import "time"
 
-// alarm exists only on Linux. Elsewhere a waker always uses its Go timer.
+// alarm exists only on Linux. Elsewhere a timer always uses its Go timer.
 type alarm struct{}
 
 func newAlarm(func()) *alarm { return nil }
