@@ -21,11 +21,6 @@ const (
 	// The interval of a member that is spared for the sake of relays counts as this much longer, so
 	// it gets only the load that they cannot carry.
 	sparedHandicap = 2 * time.Millisecond
-	// A frontend that answers busyMessages a second for each core is half full on an EPYC VM, so it
-	// may have no room for all the gateways of a leader that is to be spared. Only returnShare of
-	// those move to it in each review, or they would saturate it, and swing back.
-	busyMessages = 50_000
-	returnShare  = 0.1
 
 	// maxTrial is how long a proposal lasts if its races do not decide its trial.
 	maxTrial = 10 * time.Second
@@ -48,13 +43,6 @@ func (c *choice) balance(now time.Duration) {
 		return isWelcome && !c.roster.shield.covers(f)
 	}
 	drawn := c.roster.draw(c.random, eligible)
-	// If the only candidate drawn is the current frontend, and that is saturated, the spared leader
-	// may take some of its load.
-	leader := c.roster.overflow
-	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval > 0
-	if drawn == c.current && mayOverflow && eligible(leader) {
-		drawn = leader
-	}
 	switch {
 	case drawn == nil:
 		// Nothing that is listed can be used.
@@ -71,12 +59,9 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	r := &c.roster
 	listed := current.tier > down
 	interval := max(current.listing.Interval, other.listing.Interval)
-	overflows := interval > 0 && (current == r.overflow || other == r.overflow)
 	switch {
-	case listed && (interval >= saturated || overflows):
+	case listed && interval >= saturated:
 		return c.evensOut(r.pressure(current, other), r.pressure(other, current))
-	case current == r.overflow && other.listing.Messages > busyMessages*other.listing.Cores:
-		return c.random.Float64() < returnShare
 	case other.tier != current.tier:
 		return other.tier > current.tier
 	case current.listing.Messages < quietMessages:
@@ -91,7 +76,7 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 // divided by the rate that it can answer. Unlike a count of messages, it can be compared between
 // machines of different speeds.
 func (r *roster) pressure(f, comparedWith *Frontend) float64 {
-	if f.tier < comparedWith.tier && f != r.overflow {
+	if f.tier < comparedWith.tier {
 		return float64(usualGap + f.listing.Interval + sparedHandicap)
 	}
 	return float64(usualGap + f.listing.Interval)

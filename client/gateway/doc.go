@@ -33,7 +33,7 @@
 // While the current frontend demands a long pause, a calmer one takes its batches (substitute.go).
 //
 // Roles are ranked in tiers (roster.go). Every frontend depends on the members for its quorum
-// checks, so where there are enough others, gateways spare the leader, and then all members. A
+// checks, so where there are enough relays, gateways spare the members, and the leader most. A
 // gateway that knows its zone ranks every frontend there above those of other zones. So it starts
 // at home, leaves by the same four rules, and returns after a trial.
 //

@@ -216,7 +216,7 @@ func TestGatewaysDoNotRushBackToAFrontendThatHasWoken(t *testing.T) {
 		f.run(500 * ms)
 		f.wantBetween("moves for each gateway", float64(f.run(15*ms).moves)/gateways, 0, 0.05)
 		f.run(8 * time.Second)
-		f.wantSpread(f.frontends[1:]...)
+		f.wantSpread(f.frontends...)
 	})
 }
 
@@ -257,7 +257,7 @@ func TestRetriesDoNotFeedAnOverloadAndNobodyStampedes(t *testing.T) {
 			fe.service = 0
 		}
 		f.run(6 * time.Second)
-		f.wantSpread(f.frontends[1:]...)
+		f.wantSpread(f.frontends...)
 	})
 }
 
@@ -439,12 +439,12 @@ func TestGatewaysSpreadByCapacityAndSpareTheMembers(t *testing.T) {
 		arrange func(*fleet)
 		want    []float64
 	}{
-		"no relays": {0, func(*fleet) {}, []float64{0, 0.5, 0.5}},
+		"no relays": {0, func(*fleet) {}, []float64{1. / 3, 1. / 3, 1. / 3}},
 		"a member is down": {0, func(f *fleet) {
 			f.frontends[2].listing.Down = true
 			f.frontends[2].unreachable = true
 		}, []float64{0.5, 0.5, 0}},
-		"two relays":  {2, func(*fleet) {}, []float64{0, 1. / 6, 1. / 6, 1. / 3, 1. / 3}},
+		"two relays":  {2, func(*fleet) {}, []float64{1. / 7, 1. / 7, 1. / 7, 2. / 7, 2. / 7}},
 		"four relays": {4, func(*fleet) {}, []float64{0, 0, 0, 0.25, 0.25, 0.25, 0.25}},
 		"a relay on the gateways' machine": {2, func(f *fleet) {
 			f.relays()[1].listing.Local = true

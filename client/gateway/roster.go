@@ -18,10 +18,9 @@ const (
 	// thief has filled it with the shortest addresses.
 	maxKnown = 4000
 
-	// Gateways spare the leader once enoughFrontends others are up, and the followers too once
-	// enoughRelays relays are listed.
-	enoughFrontends = 2
-	enoughRelays    = 4
+	// Gateways spare the members once enoughRelays relays are listed. With fewer, the peak needs
+	// every frontend, and it may come before a fleet could move (journal/saturated-gateways.md).
+	enoughRelays = 4
 	// A liar could list relays that do not exist, so that gateways spare the members and crowd onto
 	// the liar. If this many listed relays cannot be reached, and fewer can, the members are not
 	// spared.
@@ -54,9 +53,6 @@ type roster struct {
 	home zone.Name
 	// maxCores is the most that any frontend is believed to have.
 	maxCores int
-	// overflow is the leader, if it is the only frontend that is spared. It may then take load from
-	// followers that are saturated.
-	overflow *Frontend
 	// relaysSuffice says that all members are spared.
 	relaysSuffice bool
 	shield        shield
@@ -165,7 +161,6 @@ func (r *roster) rank() {
 		return
 	}
 	census := r.count()
-	r.overflow = nil
 	r.relaysSuffice = census.relaysSuffice()
 	for _, f := range r.all {
 		switch {
@@ -173,11 +168,8 @@ func (r *roster) rank() {
 			f.tier = unlisted
 		case f.isDown():
 			f.tier = down
-		case f.listing.Leader && census.others >= enoughFrontends:
+		case f.listing.Leader && census.relaysSuffice():
 			f.tier = sparedLeader
-			if !census.relaysSuffice() {
-				r.overflow = f
-			}
 		case f.listing.Member && census.relaysSuffice():
 			f.tier = sparedFollower
 		case f.listing.Local && !census.localMember:
@@ -208,8 +200,6 @@ func (f *Frontend) isDown() bool { return f.listing.Down || f.state == failed }
 
 // census counts the listed frontends.
 type census struct {
-	// others counts the frontends that are up and do not lead.
-	others                                   int
 	relays, reachedRelays, unreachableRelays int
 	// localMember says that a member runs on the gateway's machine.
 	localMember bool
@@ -221,9 +211,6 @@ func (r *roster) count() (c census) {
 	for _, f := range r.all {
 		if !f.listed {
 			continue
-		}
-		if !f.listing.Leader && !f.isDown() {
-			c.others++
 		}
 		// A relay that could never be reached may have been invented.
 		mayExist := f.everUp || f.redialGap == 0

@@ -83,6 +83,9 @@ func TestRostersWithoutZonesMoveNobody(t *testing.T) {
 			}
 			return listings
 		}
+		for _, fe := range f.inZone(1) { // Gateways that forgot their zone would leave these.
+			fe.lie = func(l *gateway.Listing) { l.Messages *= 3 }
+		}
 		for range 8 {
 			f.run(time.Second)
 			f.wantAtHome()

@@ -66,10 +66,13 @@ func TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly(t *testing.T) {
 			const lookups = 20
 			group := labtest.Start(t, cluster.Config{TLS: secure, Relays: 1, Stores: 1})
 			options := group.GatewayOptions(group.Dialer().Identity.ClientTLS())
-			gateway := dial(t, group.Addrs(), options...)
-			router := gateway.NewRouter()
-			// A gateway that refused the relay's answers would ask it only once in a while.
+			var router *client.Router
+			// A gateway that refused the relay's answers would ask it only once in a while. A
+			// gateway draws its frontend by lot, so each try takes a new one.
 			labtest.Await(t, func() error {
+				gateway := dial(t, group.Addrs(), options...)
+				router = gateway.NewRouter()
+				time.Sleep(time.Second) // An idle gateway makes its first move without a trial.
 				before := lookupsAt(t, group, group.Relays[0])
 				for range lookups {
 					_, err := gateway.Timestamp(labtest.Context(t))
