@@ -10,6 +10,9 @@ import "time"
 const (
 	// Gateways move away from a frontend only if it is unevenBy times as busy as another.
 	unevenBy = 1.2
+	// The longest interval of all sets the fleet's p99, so pressures must be closer. With 1.2,
+	// three members' lingers stayed at 4.5, 6.1 and 8 ms.
+	unevenPressure = 1.05
 	// Below quietMessages a second, a difference between two announced loads is mostly chance.
 	quietMessages = 200
 
@@ -61,7 +64,7 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	interval := max(current.listing.Interval, other.listing.Interval)
 	switch {
 	case listed && interval >= saturated:
-		return c.evensOut(r.pressure(current, other), r.pressure(other, current))
+		return c.evensOut(r.pressure(current, other), r.pressure(other, current), unevenPressure)
 	case other.tier != current.tier:
 		return other.tier > current.tier
 	case current.listing.Messages < quietMessages:
@@ -69,7 +72,7 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	}
 	// If this gateway is most of the load, moving would only take the imbalance with it.
 	wouldHelp := r.demand(other, 2*c.batchesPerS) < r.demand(current, 0)
-	return wouldHelp && c.evensOut(r.demand(current, 0), r.demand(other, 0))
+	return wouldHelp && c.evensOut(r.demand(current, 0), r.demand(other, 0), unevenBy)
 }
 
 // pressure is proportional to the rate at which a saturated frontend's gateways would like to send,
@@ -84,8 +87,8 @@ func (r *roster) pressure(f, comparedWith *Frontend) float64 {
 
 // evensOut decides at random whether to move. If every gateway of the busier frontend does the
 // same, the share that moves makes the two loads equal.
-func (c *choice) evensOut(mine, theirs float64) bool {
-	return mine > theirs*unevenBy && c.random.Float64() < (mine-theirs)/(mine+theirs)
+func (c *choice) evensOut(mine, theirs, leastRatio float64) bool {
+	return mine > theirs*leastRatio && c.random.Float64() < (mine-theirs)/(mine+theirs)
 }
 
 // propose starts the trial of a frontend that the gateway would like to move to.
