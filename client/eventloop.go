@@ -23,8 +23,8 @@ type EventLoop interface {
 // WithEventLoop is Polled for an owner that waits for events. The loop is told when the client has
 // something to do, and so need not call Poll.
 //
-// It saves the wakeups of a goroutine. It is off because only the owner can supply the loop. Turn it
-// on where one thread spins for many clients, as in a load generator. It needs Linux. See
+// It saves the wakeups of a goroutine. It is off because only the owner can supply the loop. Turn
+// it on where one thread spins for many clients, as in a load generator. It needs Linux. See
 // journal/load-generator.md.
 func WithEventLoop(loop EventLoop) Option {
 	return func(o *options) {

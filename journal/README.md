@@ -43,6 +43,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [lingering](lingering.md) | Why a batch waits from its first request, and the controller that holds that between bursts. |
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
 | [zones](zones.md) | How gateways keep to their zone, where the leader goes, and what a far site costs. |
+| [saturated-gateways](saturated-gateways.md) | What gateways leave undone while frontends pace, and why the leader is no longer spared. |
+| [client-cost](client-cost.md) | What a message costs the client, and why a process's clients share event loops. |
 | [cheaper-client](cheaper-client.md) | Why callers read each other's answers, and why a retry is timed by the kernel. |
 | [retries-in-a-failover](retries-in-a-failover.md) | When frontends and gateways ask again while the leader is replaced. |
 | [everything-at-once](everything-at-once.md) | How gateways, routes and storage nodes are measured together, and where each figure started. |

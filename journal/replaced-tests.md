@@ -1585,3 +1585,13 @@ These changes were not named above:
 - `TestASmallHeapGetsItsGarbageWithoutAHighPercentage` demanded the ballast, which was [a bug](bugs/ballast-counts-against-memory-limit.md).
   `TestASmallProcessCollectsSeldomUnderAMemoryLimit` demands the garbage, and `TestASmallHeapsPercentageHasABackstop` the bound on a heap that grows suddenly.
 - The mutants "later changes are confirmed too" and "floors are not synced" edit the new places of those safeguards.
+
+## Saturated gateways, and shared event loops
+
+- The leader is [no longer spared](saturated-gateways.md) without relays. So `TestTheLeaderSharesTheLoadOnlyWhileTheFollowersPace` became `TestTheMembersShareAPeakFromItsFirstSecond`, with the same
+  bounds on the share, now for every member and from the start. `TestGatewaysSpreadByCapacityAndSpareTheMembers`, `TestGatewaysDoNotRushBackToAFrontendThatHasWoken` and
+  `TestRetriesDoNotFeedAnOverloadAndNobodyStampedes` expect the leader to have its share, with the same slack.
+- `TestRostersWithoutZonesMoveNobody` caught its mutant only because gateways left a spared leader. One zone now announces three times its load.
+- `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` reached the relay for the same reason. It now takes new gateways until one has drawn the relay.
+- `TestRoutesThatLieBehindAnAnswerAreRead` tested when an edge-triggered reader goes on. Reading is now level-triggered, and `TestADatagramThatLiesBehindAnotherIsRead` has the mutant.
+- `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap.

@@ -34,8 +34,8 @@ type Loop struct {
 type seat struct {
 	socket     int
 	read, wake func()
-	// wakeAt is when the client wants to be woken, and listedAt is the time of its earliest entry in
-	// wakes. Most timers are put off or cleared before they fire, which thus leaves the heap alone.
+	// wakeAt is when the client wants to be woken, and listedAt is the time of its earliest entry
+	// in wakes. Most timers are put off or cleared before they fire, which leaves the heap alone.
 	wakeAt, listedAt time.Duration
 }
 
