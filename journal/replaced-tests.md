@@ -1591,7 +1591,7 @@ These changes were not named above:
 - The leader is [no longer spared](saturated-gateways.md) without relays. So `TestTheLeaderSharesTheLoadOnlyWhileTheFollowersPace` became `TestTheMembersShareAPeakFromItsFirstSecond`, with the same
   bounds on the share, now for every member and from the start. `TestGatewaysSpreadByCapacityAndSpareTheMembers`, `TestGatewaysDoNotRushBackToAFrontendThatHasWoken` and
   `TestRetriesDoNotFeedAnOverloadAndNobodyStampedes` expect the leader to have its share, with the same slack.
-- `TestRostersWithoutZonesMoveNobody` caught its mutant only because gateways left a spared leader. One zone now announces three times its load.
+- `TestRostersWithoutZonesMoveNobody` caught its mutant only because gateways left a spared leader. One zone now announces three times its load, and the others are as near.
 - `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` reached the relay for the same reason. It now takes new gateways until one has drawn the relay.
 - `TestRoutesThatLieBehindAnAnswerAreRead` tested when an edge-triggered reader goes on. Reading is now level-triggered, and `TestADatagramThatLiesBehindAnotherIsRead` has the mutant.
 - `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap.

@@ -83,7 +83,9 @@ func TestRostersWithoutZonesMoveNobody(t *testing.T) {
 			}
 			return listings
 		}
-		for _, fe := range f.inZone(1) { // Gateways that forgot their zone would leave these.
+		// Gateways that forgot their zone would leave it for the less loaded ones.
+		f.zoneGap = 0
+		for _, fe := range f.inZone(1) {
 			fe.lie = func(l *gateway.Listing) { l.Messages *= 3 }
 		}
 		for range 8 {
