@@ -31,9 +31,10 @@ type hedgeBudget struct {
 	mu sync.Mutex
 	// spent is how many tokens are missing from startTokens. It is negative if some were saved.
 	spent int
-	// lastWait is how long the last answer took, and quickAt is when the last quick one came.
-	lastWait time.Duration
-	quickAt  time.Time
+	// lastWait is how long the last answer took, which came at lastAt. quickAt is when the last
+	// quick one came.
+	lastWait        time.Duration
+	lastAt, quickAt time.Time
 }
 
 // hedges is the state of one lookup's hedges.
@@ -57,6 +58,9 @@ func (b *hedgeBudget) beginUncounted() *hedges {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delay := min(max(3*b.lastWait, minUnpaidDelay), maxUnpaidDelay)
+	if time.Since(b.lastAt) > delay {
+		delay = minUnpaidDelay // That backlog has probably gone.
+	}
 	return &hedges{budget: b, sentAt: time.Now(), unpaidDelay: delay}
 }
 
@@ -78,6 +82,7 @@ func (b *hedgeBudget) learn(took time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.lastWait = took
+	b.lastAt = time.Now()
 	if took <= quickAnswer {
 		b.quickAt = time.Now()
 		b.spent = min(b.spent, 0)

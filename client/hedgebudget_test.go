@@ -124,3 +124,15 @@ func TestTheRetriesOfErrandsArePaidForAsHedges(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowAnswerOfLongAgoDelaysNoHedge(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := silentFirst(t)
+		r.hedgeBudget.spent = startTokens
+		r.hedgeBudget.learn(200 * time.Millisecond)
+		time.Sleep(time.Second)
+		if took := timeLookup(t, r); took > 150*time.Millisecond {
+			t.Errorf("the lookup took %v", took)
+		}
+	})
+}

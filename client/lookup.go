@@ -47,8 +47,10 @@ type lookupOrder struct {
 	// leader is where first passed that lookup on to. It is empty if first is the leader.
 	leader        string
 	leaderTriedAt time.Time
-	// listedLeader is the last argument of hearLeader.
-	listedLeader string
+	// listedLeader is the last argument of hearLeader. isListedInDoubt says that it has lost a
+	// lookup since, or is being tried. It may be frozen, and the next roster will tell.
+	listedLeader    string
+	isListedInDoubt bool
 	// distrustedAt is when a relay's route last proved stale.
 	distrustedAt time.Time
 	// usualWait is an EWMA of how long answers take. Hedges wait twice as long.
@@ -59,8 +61,10 @@ type lookupOrder struct {
 func (p *lookupOrder) plan(known []string) (order []string, hedgeDelay time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.leader != "" && time.Since(p.leaderTriedAt) > leaderRetryInterval {
+	isInDoubt := p.isListedInDoubt && p.leader == p.listedLeader
+	if p.leader != "" && !isInDoubt && time.Since(p.leaderTriedAt) > leaderRetryInterval {
 		p.leaderTriedAt = time.Now()
+		p.isListedInDoubt = true
 		order = append(order, p.leader)
 	}
 	for _, addr := range append([]string{p.first}, known...) {
@@ -75,6 +79,9 @@ func (p *lookupOrder) plan(known []string) (order []string, hedgeDelay time.Dura
 func (p *lookupOrder) learn(answer lookupResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.first == p.listedLeader && answer.addr != p.first {
+		p.isListedInDoubt = true
+	}
 	if !isDetour(answer.addr) {
 		p.first = answer.addr
 	}
@@ -90,6 +97,7 @@ func (p *lookupOrder) learn(answer lookupResult) {
 func (p *lookupOrder) hearLeader(addr string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.isListedInDoubt = false
 	if addr != p.listedLeader {
 		p.listedLeader = addr
 		p.first = addr
@@ -149,8 +157,6 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 	order, hedgeDelay := r.lookupOrder.plan(r.addrs())
 	results := make(chan lookupResult)
 	pending := map[string]int{}
-	next := time.NewTimer(0)
-	defer next.Stop()
 	var pause time.Duration
 	var lastErr error
 	var sentAt time.Time
@@ -177,24 +183,29 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 	}
 	hedges := r.hedgeBudget.begin()
 	// The first copy is no hedge, and neither is one that replaces a failed copy.
-	for isHedge := false; ; {
+	isHedge := false
+	sendDue := func() (wait time.Duration) {
+		if isHedge && r.mayBeQueued(pending, time.Since(sentAt)) {
+			return max(hedgeDelay, time.Since(sentAt)/4)
+		}
+		order = r.detours.addTo(order)
+		if isHedge {
+			hedges.try(sendNext)
+		} else {
+			isHedge = sendNext()
+			sentAt = time.Now()
+		}
+		if detour, isDue := r.detours.search(); isDue {
+			send(detour)
+		}
+		return max(hedgeDelay, pause)
+	}
+	next := time.NewTimer(sendDue())
+	defer next.Stop()
+	for {
 		select {
 		case <-next.C:
-			if isHedge && r.mayBeQueued(pending, time.Since(sentAt)) {
-				next.Reset(max(hedgeDelay, time.Since(sentAt)/4))
-				continue
-			}
-			order = r.detours.addTo(order)
-			if isHedge {
-				hedges.try(sendNext)
-			} else {
-				isHedge = sendNext()
-				sentAt = time.Now()
-			}
-			if detour, isDue := r.detours.search(); isDue {
-				send(detour)
-			}
-			next.Reset(max(hedgeDelay, pause))
+			next.Reset(sendDue())
 		case result := <-results:
 			if result.err == nil {
 				r.lookupOrder.learn(result)

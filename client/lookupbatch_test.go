@@ -108,6 +108,31 @@ func TestALookupIsHedgedOnlyOnceTheLeadersBacklogNoLongerExplainsIt(t *testing.T
 	}
 }
 
+func TestALeaderThatHasLostALookupIsAskedAgainOnlyIfARosterNamesIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{wait: time.Hour}
+		r := leader.router()
+		follower := &slowLeader{wait: time.Millisecond}
+		r.batches.sessionWith = func(addr string) lookupSession {
+			if addr == r.seeds[0] {
+				return leader
+			}
+			return follower
+		}
+		r.lookupOrder.hearLeader(r.seeds[0])
+		for rosters := range uint64(2) {
+			for range 3 {
+				timeLookup(t, r)
+				time.Sleep(2 * leaderRetryInterval)
+			}
+			if asked := leader.frames.Load(); asked != rosters+1 {
+				t.Errorf("after %d rosters, the frozen leader was asked %d times", rosters+1, asked)
+			}
+			r.lookupOrder.hearLeader(r.seeds[0])
+		}
+	})
+}
+
 func TestARefusedLookupStaysAwayFromEveryFrontend(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		leader := &slowLeader{refusals: 2}

@@ -72,6 +72,11 @@ func TestFaultsInTheBudgetOfHedgesAreCaught(t *testing.T) {
 	caught("TestTheBudgetLets", "of 12 lookups took", "b.quickAt = time.Now()", "")
 	caught("TestALookupWithoutTokens", "the lookup took",
 		"time.Since(h.sentAt) >= h.unpaidDelay", "false")
+	caught("TestASlowAnswerOfLongAgo", "the lookup took", "time.Since(b.lastAt) > delay", "false")
+	mutant.Mutant{
+		File: "client/lookup.go", Old: "p.isListedInDoubt && p.leader", New: "false && p.leader",
+		Says: "the frozen leader was asked",
+	}.CaughtBy(t, clientModule, "TestALeaderThatHasLostALookup")
 }
 
 func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
