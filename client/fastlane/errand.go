@@ -25,8 +25,6 @@ const (
 	maxErrandKeys = 8
 	// A lookup of more than bulkKeys comes from a gateway that is filling its cache.
 	bulkKeys = 4 * maxErrandKeys
-	// A session without a connection repeats an errand that often before it asks for one.
-	maxErrandRetries = 2
 	// maxErrandsSkipped bounds how many lookups keep to the connection after errands were lost.
 	maxErrandsSkipped = 1023
 	// The body of Routes begins with a wait in milliseconds, which is followed by the outcome.
@@ -82,6 +80,7 @@ type errands struct {
 	session *CallerSession
 	// toSkip lookups keep to the connection. The next loss sets it to penalty.
 	toSkip, penalty int
+	lostAt          time.Time
 }
 
 func (e *errands) mayCarry(keys []byte) bool {
@@ -96,6 +95,7 @@ func (e *errands) mayCarry(keys []byte) bool {
 }
 
 func (e *errands) noteLoss() {
+	e.lostAt = time.Now()
 	e.toSkip = e.penalty
 	e.penalty = min(2*e.penalty+1, maxErrandsSkipped)
 }
@@ -179,7 +179,8 @@ func (c *Calls) nextErrand(keys []byte) []byte {
 }
 
 // runErrand is exchange for a datagram. A retry is a new Lookup, and the first answer counts. The
-// last one goes over a connection, since the path may drop only large datagrams.
+// first may be a datagram, if the budget allows it soon. The last goes over a connection, since the
+// path may drop only large datagrams.
 func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte, error) {
 	errand, err := c.sendErrand(keys)
 	if err != nil {
@@ -192,7 +193,7 @@ func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte
 	// Until these retries are made, their done is nil and blocks.
 	again := new(openCall)
 	last := new(openCall)
-	for retries := 0; ; {
+	for {
 		select {
 		case <-errand.done:
 			return errand.result, errand.err
@@ -212,27 +213,34 @@ func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte
 			late.Reset(retry.After)
 			continue
 		}
-		if c.session.HasConnection() || retries == maxErrandRetries {
+		if again.done != nil || time.Since(began) > 4*retry.After || c.prefersConnection() {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			last.done = make(chan struct{})
+			if !c.session.HasConnection() {
+				c.errands.session.Doubt()
+			}
 			go func() {
 				last.result, last.err = c.exchange(ctx, Lookup, keys)
 				close(last.done)
 			}()
 			continue
 		}
-		if retries > 0 {
-			c.errands.session.Doubt()
-		}
-		retries++
 		again, err = c.sendErrand(keys)
 		if err != nil {
 			return nil, err
 		}
 		defer c.abandon(again)
-		late.Reset(time.Since(began))
+		late.Reset(2 * retry.After)
 	}
+}
+
+// prefersConnection says that a retry should go there at once: the session is a connection's, or
+// one has lately brought what datagrams did not.
+func (c *Calls) prefersConnection() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.HasConnection() || time.Since(c.errands.lostAt) < idleConnectionTime
 }
 
 func (c *Calls) sendErrand(keys []byte) (*openCall, error) {
