@@ -1,9 +1,9 @@
 package client
 
 // A member holds a socket, buffers and a goroutine for every connection, and pays a handshake for
-// it whenever either end starts. With 10,000 gateways that decides what fits. So a Client's one
-// session with each member also carries its polls for revocations, and the lookups of the Routers
-// that it has made. Those Routers learn the members and the relays from the session's rosters.
+// it whenever either end starts. With 10,000 gateways that decides what fits. So a Client's links
+// also carry the lookups of the Routers that it has made, and its polls for revocations where it
+// has no ticket. Those Routers learn the members and the relays from the sessions' rosters.
 
 import (
 	"cmp"

@@ -112,7 +112,7 @@ func (s *CallerSession) check(announcement []byte) {
 	}
 	s.ping()
 	s.vainPings++
-	if s.link.caller.Rebind != nil && s.vainPings%asidePingEvery == 2 {
+	if s.link.caller.Rebind != nil && s.vainPings%asidePingEvery == 1 {
 		go s.pingAside()
 	}
 }

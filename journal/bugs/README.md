@@ -443,6 +443,8 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [false-overload](false-overload.md): our client says that it is overloaded while few calls wait.
 - [feed-stays-off](feed-stays-off.md): the route feed keeps asking two dead servers in turn, while the leader is in reach.
 - [finalized-behind-a-relay](finalized-behind-a-relay.md): finalizing makes a gateway ban its honest relay.
+- [forgotten-connections-stall-gateway](forgotten-connections-stall-gateway.md): a firewall forgot a gateway's connections, and 15 s later its timestamps stopped for 9.5 s.
+- [stale-udp-flow-is-never-left](stale-udp-flow-is-never-left.md): a member moved behind its address, and its callers kept to TCP for good.
 - [full-frames-skip-relays](full-frames-skip-relays.md): a busy gateway's lookups skipped the relays, and waited for seconds.
 - [hold-lost-behind-relay](hold-lost-behind-relay.md): a running transaction loses its snapshot when its relay cannot reach the leader.
 - [lapse-with-old-members](lapse-with-old-members.md): a Router stopped 5 minutes after its seed died, among members of release 0.1.0.
