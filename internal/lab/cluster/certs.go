@@ -90,7 +90,8 @@ func (c *Cluster) openAuthority() (err error) {
 	return err
 }
 
-func (c *Cluster) certify(n *Node) error {
+// Certify issues a node its certificate, or renews it.
+func (c *Cluster) Certify(n *Node) error {
 	if !c.config.TLS {
 		return nil
 	}

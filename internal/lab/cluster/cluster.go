@@ -166,7 +166,7 @@ func (c *Cluster) Add(role Role) (*Node, error) {
 		n.Host, err = fault.Open(n.pagePath())
 	}
 	if err == nil {
-		err = c.certify(n)
+		err = c.Certify(n)
 	}
 	if err != nil {
 		return nil, err

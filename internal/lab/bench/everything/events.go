@@ -18,6 +18,7 @@ type event struct {
 	name        string
 	play        func(*run, context.Context, *Row) error
 	needsRanges bool
+	needsTLS    bool
 	// needsCores says that this process has much to do, on cores that the gateways must give up.
 	needsCores bool
 	// needsFeed has all gateways follow the route feed, for the whole run.
@@ -34,7 +35,8 @@ var events = []event{
 	{name: "majority-off", play: (*run).loseMajority},
 	{name: "fleet-start", play: restartFleet(false)},
 	{name: "fleet-start-failover", play: restartFleet(true)},
-	{name: "revocation", play: (*run).revoke},
+	{name: "revocation", play: (*run).revoke, needsTLS: true},
+	{name: "renewal", play: (*run).renew, needsTLS: true},
 	{name: "light-fleet", play: (*run).attachLight, needsCores: true},
 	{name: "all-frozen", play: (*run).freezeAll},
 	{name: "cold-routers", play: storm(dialRouter), needsRanges: true, needsCores: true},

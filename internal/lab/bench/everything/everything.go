@@ -52,8 +52,8 @@ func (c Config) Check() error {
 				"there is no event %q with these --relays and --sites: choose from %s",
 				name, strings.Join(known, ", "))
 		}
-		if name == "revocation" && !c.Cluster.TLS {
-			return errors.New("the event revocation needs TLS: leave out --plaintext")
+		if eventNamed(name).needsTLS && !c.Cluster.TLS {
+			return fmt.Errorf("the event %s needs TLS: leave out --plaintext", name)
 		}
 		if eventNamed(name).needsRanges && c.Ranges == 0 {
 			return fmt.Errorf("the event %s needs some --ranges", name)

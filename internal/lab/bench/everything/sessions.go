@@ -130,6 +130,23 @@ func (r *run) revoke(ctx context.Context, row *Row) error {
 	return err
 }
 
+// renew gives the leader a new certificate. Every gateway then needs a new ticket, and a new key
+// for proofs.
+func (r *run) renew(ctx context.Context, row *Row) error {
+	leader, _, err := r.Leader(ctx, nil)
+	if err != nil {
+		return err
+	}
+	before := connectionsMade()
+	if err := r.Group.Certify(leader); err != nil {
+		return err
+	}
+	row.to = row.from.Add(r.config.Hold)
+	err = r.waitUntil(ctx, row.to)
+	r.addConnections(row, before)
+	return err
+}
+
 func (r *run) addConnections(row *Row, before int) {
 	made := float64(connectionsMade()-before) / float64(r.config.Load.Gateways)
 	row.add("connections", made, "a gateway")
