@@ -17,7 +17,7 @@ func TestANoticeSparesAnApplicationOnlyIfItFollowsOn(t *testing.T) {
 	w := NewWallet(t.Context(), Config{
 		Overhear: func(h revoked.Hearsay) { overheard <- h },
 		Changed:  func(string) {},
-		Spread:   func() time.Duration { return 0 },
+		Spread:   func() time.Duration { return 1 << 62 },
 	}, nil)
 	subject := pkix.Name{CommonName: "m1", OrganizationalUnit: []string{"member"}}
 	ticket := &fastlane.HeldTicket{Certificate: &x509.Certificate{Subject: subject}}
@@ -43,7 +43,19 @@ func TestANoticeSparesAnApplicationOnlyIfItFollowsOn(t *testing.T) {
 	if !slices.Equal(h.Revoked, []string{"relay/r"}) || h.AskedAt.After(e.appliedAt) {
 		t.Errorf("a Notice counts as a fresh word, or as none: %+v", h)
 	}
-	for version := uint64(2); version < 2*maxAdditions; version++ {
+
+	w.Added(addr, ticket, fastlane.NoticeBody{Revocations: 3, Since: 2, ApplyWithin: 1 << 62})
+	w.Heard(addr, ticket, 3, time.Time{})
+	if w.needs[addr] != nil || e.keyDueAt.IsZero() {
+		t.Error("it applies at once for a new certificate, or not at all")
+	}
+	e.keyDueAt = time.Now().Add(-time.Second)
+	w.Heard(addr, ticket, 3, time.Now())
+	if w.needs[addr] == nil {
+		t.Error("it never applies for a new certificate")
+	}
+
+	for version := uint64(3); version < 2*maxAdditions; version++ {
 		add(version, version+1)
 	}
 	if len(e.contents.Revoked) > maxAdditions {

@@ -78,6 +78,8 @@ type entry struct {
 	contents Contents
 	// additions counts the Notices that have changed the contents since.
 	additions int
+	// keyDueAt is zero, unless one has told of a new certificate. It is when to apply for that.
+	keyDueAt time.Time
 	// The application for the contents left at appliedAt, and was answered at admittedAt.
 	appliedAt, admittedAt time.Time
 	renewAt, endsAt       time.Time
@@ -338,6 +340,7 @@ func (w *Wallet) keep(a *application, o opened) error {
 	e.chain = o.chain
 	e.contents = o.contents
 	e.additions = 0
+	e.keyDueAt = time.Time{}
 	e.contents.Endorsement = nil
 	e.appliedAt = a.sentAt
 	e.admittedAt = time.Now()

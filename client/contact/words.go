@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -55,8 +56,8 @@ func (w *Wallet) Heard(addr string, t *fastlane.HeldTicket, version uint64, aske
 	w.followVersion(addr, e)
 }
 
-// Added brings a member's answer up to date from a Notice, which spares an application. A Notice
-// answers no request, so it makes that answer no fresher.
+// Added brings a member's answer up to date from a Notice, which spares an application or
+// puts it off. A Notice answers no request, so it makes that answer no fresher.
 func (w *Wallet) Added(addr string, t *fastlane.HeldTicket, notice fastlane.NoticeBody) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -69,6 +70,9 @@ func (w *Wallet) Added(addr string, t *fastlane.HeldTicket, notice fastlane.Noti
 		return // It has missed a version, and will apply.
 	}
 	e.additions++
+	if notice.ApplyWithin > 0 && e.keyDueAt.IsZero() {
+		e.keyDueAt = time.Now().Add(rand.N(notice.ApplyWithin))
+	}
 	e.contents.Revocations = notice.Revocations
 	e.contents.Revoked = slices.Concat(e.contents.Revoked, notice.Added)
 	answer := revoked.Answer{Cluster: e.contents.Cluster, Revoked: notice.Added}
@@ -79,11 +83,13 @@ func (w *Wallet) Added(addr string, t *fastlane.HeldTicket, notice fastlane.Noti
 // followVersion applies anew if a member has named another version since the last application
 // left. One that has just started names zero, and has nothing to say yet. The lock must be held.
 func (w *Wallet) followVersion(addr string, e *entry) {
-	if n := w.needs[addr]; n != nil && n.wantsMembers && e.version == e.contents.Revocations {
+	isKeyDue := !e.keyDueAt.IsZero() && time.Now().After(e.keyDueAt)
+	isCurrent := e.version == e.contents.Revocations && !isKeyDue
+	if n := w.needs[addr]; n != nil && n.wantsMembers && isCurrent {
 		w.settle(n, nil) // A RosterPage had overtaken the Notice, or lagged behind it.
 	}
 	isNews := e.version != 0 && e.version != e.contents.Revocations && e.heardAt.After(e.appliedAt)
-	if isNews && revoked.IsMember(e.held.Certificate) {
+	if (isNews || isKeyDue) && revoked.IsMember(e.held.Certificate) {
 		// The pause keeps a thief's versions from using up the others' processors.
 		pause := time.Until(e.appliedAt.Add(hedgeAfter))
 		w.need(need{addr: addr, pause: pause, isSpread: true, wantsMembers: true})

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -119,13 +120,17 @@ type NoticeBody struct {
 	Revocations uint64
 	// IsStopping says that the frontend is about to end, with all its sessions.
 	IsStopping bool
-	// Added, unless it is empty, is the entries by which that version differs from the version
-	// Since, and it differs in nothing else. Without them a whole fleet would fetch the list.
+	// Since is zero, or an earlier version which differs from that one only by what follows.
+	// Without it, a whole fleet would apply anew at once.
 	Since uint64
+	// ApplyWithin, in whole seconds, is zero unless the sender has a new certificate. A gateway
+	// should then apply at a random moment within that time.
+	ApplyWithin time.Duration
+	// Added is the new entries of the list.
 	Added []string
 }
 
-// Append encodes the body. It leaves out Added unless all of that fits into a datagram.
+// Append encodes the body. It leaves out Since and what follows unless all fits into a datagram.
 func (n NoticeBody) Append(b []byte) []byte {
 	var flags byte
 	if n.IsStopping {
@@ -133,10 +138,11 @@ func (n NoticeBody) Append(b []byte) []byte {
 	}
 	b = append(le.AppendUint64(b, n.Revocations), flags)
 	more := le.AppendUint64(nil, n.Since)
+	more = le.AppendUint16(more, uint16(n.ApplyWithin/time.Second))
 	for _, entry := range n.Added {
 		more = AppendKey(more, []byte(entry))
 	}
-	if len(n.Added) == 0 || noticeSize+len(more) > MaxDatagramBody {
+	if n.Since == 0 || noticeSize+len(more) > MaxDatagramBody {
 		return b
 	}
 	return append(b, more...)
@@ -149,11 +155,12 @@ func (f Frame) Notice() (NoticeBody, bool) {
 	}
 	n := NoticeBody{Revocations: le.Uint64(f.Body), IsStopping: f.Body[8]&1 != 0}
 	more := f.Body[noticeSize:]
-	if len(more) <= 8 {
+	if len(more) < 8+2 || le.Uint64(more) == 0 {
 		return n, true
 	}
 	n.Since = le.Uint64(more)
-	in := RouteReader{Rest: more[8:]}
+	n.ApplyWithin = time.Duration(le.Uint16(more[8:])) * time.Second
+	in := RouteReader{Rest: more[8+2:]}
 	for len(in.Rest) > 0 {
 		n.Added = append(n.Added, string(in.Bytes()))
 	}

@@ -53,7 +53,7 @@ type Tickets interface {
 	// Heard takes the version of a frontend's revocations. The frontend has sealed it after
 	// askedAt, which is zero for a Notice.
 	Heard(addr string, ticket *HeldTicket, revocations uint64, askedAt time.Time)
-	// Added is called before Heard, for a Notice that has added entries.
+	// Added is called before Heard, for a Notice that says what has changed.
 	Added(addr string, ticket *HeldTicket, notice NoticeBody)
 }
 
@@ -184,7 +184,7 @@ func (s *CallerSession) takeNotice(f Frame) {
 		return
 	}
 	s.notices = f.Serial
-	if len(notice.Added) > 0 {
+	if notice.Since != 0 {
 		s.link.caller.Tickets.Added(s.link.Addr, s.ticket, notice)
 	}
 	s.link.caller.Tickets.Heard(s.link.Addr, s.ticket, notice.Revocations, time.Time{})

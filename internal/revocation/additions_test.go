@@ -9,13 +9,18 @@ import (
 )
 
 func TestANoticeHasEntriesOnlyIfNothingElseHasChanged(t *testing.T) {
-	before := revision{list: []trust.Revocation{"relay/b"}, rest: "one key"}
-	now := revision{list: []trust.Revocation{"relay/a", "relay/b", "relay/c"}, rest: "one key"}
-	if added := now.addedTo(before); !slices.Equal(added, []string{"relay/a", "relay/c"}) {
-		t.Errorf("added %v", added)
+	before := revision{list: []trust.Revocation{"relay/b"}}
+	now := revision{list: []trust.Revocation{"relay/a", "relay/b", "relay/c"}}
+	added, isRenewal := now.changesSince(before)
+	if !slices.Equal(added, []string{"relay/a", "relay/c"}) || isRenewal {
+		t.Errorf("added %v, and renewed is %v", added, isRenewal)
 	}
-	now.rest = "another key"
-	if added := now.addedTo(before); added != nil {
+	now.signature = "another"
+	if _, isRenewal := now.changesSince(before); !isRenewal {
+		t.Error("the entries would hide a new certificate")
+	}
+	now.rest = "another generation"
+	if added, isRenewal := now.changesSince(before); added != nil || isRenewal {
 		t.Errorf("the entries %v would hide a new key", added)
 	}
 }
@@ -27,6 +32,7 @@ func TestMutantsOfANoticesEntriesAreCaught(t *testing.T) {
 			"hide a new key"},
 		{"./client/contact", words, "e.contents.Revocations != notice.Since", "false",
 			"has hidden"},
+		{"./client/contact", words, "isNews || isKeyDue", "isNews", "never applies"},
 		{"./client/contact", words, "AskedAt: e.appliedAt", "AskedAt: time.Now()", "a fresh word"},
 		{"./client/contact", words, " || e.additions >= maxAdditions", "", "Notices have added"},
 	} {

@@ -24,14 +24,15 @@ var errCatchingUp = errors.New("this member is still catching up")
 // one, asks for an endorsement.
 type Word func(ctx context.Context, public []byte, nonce string) (contact.Contents, error)
 
-// Tell takes a new version, and its new entries if it differs from the last in nothing else.
-type Tell func(version uint64, added []string)
+// Tell is frontend.Frontend.SetRevocations.
+type Tell func(version uint64, added []string, isRenewal bool)
 
-// revision is a version, with what it stands for: a list of revocations, and all else.
+// revision is a version, with what it stands for: a list of revocations, the signature of a
+// certificate, and all else.
 type revision struct {
-	version uint64
-	list    []trust.Revocation
-	rest    string
+	version         uint64
+	list            []trust.Revocation
+	signature, rest string
 }
 
 // revisionOf is zero while a member can give no word. It leaves out a secret that is being retired,
@@ -43,24 +44,24 @@ func (l *List) revisionOf(self Member) revision {
 		return revision{}
 	}
 	latest := secrets[len(secrets)-1].Certificate
-	e := revision{list: l.identity.Revoked()}
-	e.rest = fmt.Sprintf("%d %d %q", state.Cluster, state.Generation, latest.Signature)
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %q", e.rest, e.list))
+	e := revision{list: l.identity.Revoked(), signature: string(latest.Signature)}
+	e.rest = fmt.Sprint(state.Cluster, state.Generation)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", e.rest, e.signature, e.list))
 	e.version = max(binary.LittleEndian.Uint64(digest[:]), 1)
 	return e
 }
 
-// addedTo returns nil if more than the list has changed. Lists are sorted, and only grow.
-func (e revision) addedTo(before revision) (added []string) {
+// changesSince returns none if the rest has changed too. Lists are sorted, and only grow.
+func (e revision) changesSince(before revision) (added []string, isRenewal bool) {
 	if e.rest != before.rest {
-		return nil
+		return nil, false
 	}
 	for _, entry := range e.list {
 		if _, isOld := slices.BinarySearch(before.list, entry); !isOld {
 			added = append(added, string(entry))
 		}
 	}
-	return added
+	return added, e.signature != before.signature
 }
 
 // announceTo calls tell now and at each change. It returns the version that was told last.
@@ -72,7 +73,8 @@ func (l *List) announceTo(tell Tell, current func() revision) *atomic.Uint64 {
 	l.announce = func() {
 		now := current()
 		if told.Swap(now.version) != now.version {
-			tell(now.version, now.addedTo(before))
+			added, isRenewal := now.changesSince(before)
+			tell(now.version, added, isRenewal)
 		}
 		before = now
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// newSecretNotice is ample for every gateway's long poll to be answered.
+	// newSecretNotice is ample for the gateways of a small fleet to get their new keys.
 	newSecretNotice  = 5 * time.Second
 	checkSecretEvery = 100 * time.Millisecond
 )
@@ -49,7 +49,7 @@ func (m *Member) followCertificate(ctx context.Context) {
 		switch {
 		case latest != secrets[len(secrets)-1]:
 			m.secrets.Store(&[]*trust.Secret{secrets[0], latest})
-			noticeEnd = now + newSecretNotice
+			noticeEnd = now + newSecretNotice + m.frontend.RenewalTime()
 		case len(secrets) > 1 && (now >= noticeEnd || id.Refuses(secrets[0].Certificate)):
 			m.secrets.Store(&[]*trust.Secret{latest})
 		}

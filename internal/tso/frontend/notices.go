@@ -4,10 +4,13 @@ package frontend
 // closing. A session without one is sent a Notice instead.
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
 )
 
 // notices is what a frontend has to tell those sessions.
@@ -18,36 +21,55 @@ type notices struct {
 
 	mu sync.Mutex
 	// unsent is for the changes since the last Notice. Its Since is zero if there are none.
-	unsent fastlane.NoticeBody
+	// isUnexplained says that it does not describe them all.
+	unsent        fastlane.NoticeBody
+	isUnexplained bool
 
 	// sending guards serial, which is that of the last Notice.
 	sending sync.Mutex
 	serial  uint64
 }
 
-// SetRevocations takes the version of this process's list of revocations. added is the new entries
-// if the last version differs in nothing else, and otherwise nil. Gateways are told of each version
-// but the first since the start. It never waits.
-func (fe *Frontend) SetRevocations(version uint64, added []string) {
-	fe.tickets.notices.note(version, added)
+// SetRevocations takes the version of this process's list of revocations. If the last version
+// differs only by added entries, a renewal of the certificate or both, those say so. Otherwise they
+// are zero. Gateways are told of each version but the first since the start. It never waits.
+func (fe *Frontend) SetRevocations(version uint64, added []string, isRenewal bool) {
+	change := fastlane.NoticeBody{Revocations: version, Added: added}
+	if isRenewal {
+		change.ApplyWithin = renewalSpread(gateway.Fleet(fe.fleet.Load()))
+	}
+	isExplained := change.ApplyWithin > 0 || (len(added) > 0 && !isRenewal)
+	fe.tickets.notices.note(change, isExplained)
 }
 
-func (n *notices) note(version uint64, added []string) {
+// renewalSpread lets a fleet make about 300 applications a second, which take one core of the
+// servers. At four times that rate, 10,000 gateways stalled for seconds (journal/tickets.md). It is
+// zero for a small fleet, which applies at once.
+func renewalSpread(fleet gateway.Fleet) time.Duration {
+	return (4 * fleet.ConnectSpread()).Truncate(time.Second)
+}
+
+// RenewalTime is how much longer a large fleet takes to learn a new certificate than a small one. A
+// gateway notices that its moment has come at its next CheckIn, and then takes its turn to connect.
+func (fe *Frontend) RenewalTime() time.Duration {
+	fleet := gateway.Fleet(fe.fleet.Load())
+	if !fleet.IsLarge() {
+		return 0
+	}
+	return renewalSpread(fleet) + fleet.CheckGap() + 2*fleet.ConnectSpread()
+}
+
+func (n *notices) note(change fastlane.NoticeBody, isExplained bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	before := n.version.Swap(version)
-	if before == version || before == 0 {
+	before := n.version.Swap(change.Revocations)
+	if before == change.Revocations || before == 0 {
 		return
 	}
-	isFirst := n.unsent.Since == 0
-	if isFirst {
-		n.unsent.Since = before
-	}
-	if len(added) > 0 && (isFirst || len(n.unsent.Added) > 0) {
-		n.unsent.Added = append(n.unsent.Added, added...)
-	} else {
-		n.unsent.Added = nil // Entries alone no longer lead from Since to this version.
-	}
+	n.unsent.Since = cmp.Or(n.unsent.Since, before)
+	n.unsent.ApplyWithin = cmp.Or(n.unsent.ApplyWithin, change.ApplyWithin)
+	n.unsent.Added = append(n.unsent.Added, change.Added...)
+	n.isUnexplained = n.isUnexplained || !isExplained
 	select {
 	case n.isDue <- struct{}{}:
 	default: // The Notices that are about to leave will have this version.
@@ -58,8 +80,12 @@ func (n *notices) take() fastlane.NoticeBody {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	body := n.unsent
+	if n.isUnexplained {
+		body = fastlane.NoticeBody{}
+	}
 	body.Revocations = n.version.Load()
 	n.unsent = fastlane.NoticeBody{}
+	n.isUnexplained = false
 	return body
 }
 

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"reflect"
@@ -235,11 +236,11 @@ func TestATicketIsIssuedOnlyToThoseWhoMayConnect(t *testing.T) {
 
 func TestNoticesReachOnlyProvedAddresses(t *testing.T) {
 	r := newTicketRig(t, "127.0.0.2")
-	r.fe.SetRevocations(4, nil)
+	r.fe.SetRevocations(4, nil, false)
 	r.open() // A Notice for this one would come first, and would not open.
 	s := r.open()
 	r.checkIn("at first", s, fastlane.CheckInBody{})
-	r.fe.SetRevocations(5, []string{"relay/r1"})
+	r.fe.SetRevocations(5, []string{"relay/r1"}, false)
 	first := r.expect("after a revocation", fastlane.Notice, s)
 	want := fastlane.NoticeBody{Revocations: 5, Since: 4, Added: []string{"relay/r1"}}
 	if notice, _ := first.Notice(); !reflect.DeepEqual(notice, want) {
@@ -253,15 +254,27 @@ func TestNoticesReachOnlyProvedAddresses(t *testing.T) {
 }
 
 func TestNoticesThatAreMergedHideNoChange(t *testing.T) {
-	// A dash is a change of something else than the list.
-	for changes, want := range map[string]string{"ab": "ab", "a-": "", "-a": "", "a-b": ""} {
-		var n notices
-		n.note(1, nil)
-		for i, change := range strings.Split(changes, "") {
-			n.note(uint64(i+2), strings.Fields(strings.Trim(change, "-")))
+	// A letter is an added entry, a plus a renewal, and a dash a change of something else.
+	for _, c := range []struct {
+		fleet         int64
+		changes, want string
+	}{
+		{1, "a b", "1 0s [a b]"}, {1, "a -", "0 0s []"}, {1, "- a", "0 0s []"},
+		{1, "a+", "0 0s []"}, {10_000, "+ a", "1 32s [a]"}, {10_000, "+ -", "0 0s []"},
+	} {
+		fe := &Frontend{tickets: new(tickets)}
+		fe.fleet.Store(c.fleet)
+		fe.SetRevocations(1, nil, false)
+		for i, change := range strings.Fields(c.changes) {
+			added := strings.Fields(strings.Trim(change, "+-"))
+			fe.SetRevocations(uint64(i+2), added, strings.HasSuffix(change, "+"))
 		}
-		if body := n.take(); strings.Join(body.Added, "") != want || body.Since != 1 {
-			t.Errorf("the changes %s are merged into %+v", changes, body)
+		body := fe.tickets.notices.take()
+		if got := fmt.Sprint(body.Since, body.ApplyWithin, body.Added); got != c.want {
+			t.Errorf("the changes %q are merged into %s", c.changes, got)
+		}
+		if body.ApplyWithin > fe.RenewalTime() {
+			t.Errorf("a member would change its secret after %v", fe.RenewalTime())
 		}
 	}
 }
@@ -375,8 +388,9 @@ func TestMutantsOfTheFrontendsTicketsAreCaught(t *testing.T) {
 		{"TestATicketIsIssued", host, "notAfter = ends", "", "outlasts"},
 		{"TestNoticesReach", dir + "notices.go", " && s.ticketed.IsLive()", "",
 			"after a revocation"},
-		{"TestNoticesThat", dir + "notices.go", " && (isFirst || len(n.unsent.Added) > 0)", "",
-			"are merged into"},
+		{"TestNoticesThat", dir + "notices.go", "n.isUnexplained || !isExplained", "!isExplained",
+			"- a. are merged"},
+		{"TestNoticesThat", dir + "notices.go", " && !isRenewal", "", "a.. are merged"},
 		{"TestALoopAllocates", desk, "own.Add(1) <= maxOwnCheckIns", "own.Add(1) > 0",
 			"one identity has queued"},
 	} {
