@@ -58,7 +58,16 @@ An errand for the list would have been 30,000 requests at once, with paging and 
 carries the added entries, and the version to which they were added. A gateway that has that version takes them
 as the member's word, and one that has lost a Notice applies as before. That run then made 0.005 to 0.011
 connections a gateway, and its longest wait was 52 to 65 ms, all of it the generator's own lag. Both figures
-are from a crowded machine. A member's new certificate still makes the whole fleet apply.
+are from a crowded machine.
+
+**So was a member's new certificate.** Each gateway needs a new key for proofs, and so must apply. They did that
+within 8 s, and the member changed its secret after 5 s, which had been ample for a long poll. The same run made
+27 connections a gateway, with waits of 8 s. Sending the key in the session would need the new certificate's
+signature and chain, which fill more than a datagram. So the Notice says that only the certificate is new, and
+gives the fleet 32 s, and the member waits for 67 s. That made 1.03 connections a gateway, and the longest wait
+was 32 ms. The run also had the links' cure for overload, so it does not show this
+change by itself. A member that is restarted with a new certificate, or whose old one is revoked at once, still has
+the fleet apply within 8 s.
 
 ## Sharing the table
 
