@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // This follows "A secured cluster" in docs/operating.md.
@@ -50,6 +52,15 @@ func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 	s.fails(cmdline.ExitRefused, "init --certs certs/gw", "role admin")
 	s.shows("init --certs certs/ann", "^Founded cluster")
 	s.shows("init --certs certs/ann", "exists already")
+	s.shows("status --certs certs/ann --strict", "^HEALTHY")
+	// A certificate counts from the day before its issue, so these are in their last quarter.
+	authority, err := trust.OpenAuthority(filepath.Join(s.dir, "certs", "ca"))
+	labtest.Must(t, err)
+	for _, name := range names {
+		dir := filepath.Join(s.dir, "certs", name)
+		holder := trust.Caller{Role: trust.Member, Name: name}
+		labtest.Must(t, authority.Issue(dir, holder, []string{"127.0.0.1"}, 4*time.Hour))
+	}
 	s.shows("status --certs certs/ann", "certificate of members a, b and c expires")
 	for _, name := range names {
 		s.shows("cert issue --role member --host 127.0.0.1 --name "+name, "")

@@ -44,7 +44,7 @@ func TestARestoreRefusesARunningMembersDirectoryBeforeItActs(t *testing.T) {
 	labtest.Must(t, err)
 	command := restoreCmd{File: filepath.Join(t.TempDir(), "backup"), Name: "a", Data: t.TempDir()}
 	command.Yes = true
-	command.SwitchedOff = []string{"a"}
+	command.DiskLost = []string{"a", "later-members"}
 	command.OffBy = offByFlag(time.Now().UnixMilli())
 	backup := recovery.EncodeBackup(leadership.State{Cluster: 7, Generation: 1, Members: members})
 	labtest.Must(t, os.WriteFile(command.File, backup, 0o600))

@@ -13,3 +13,5 @@ by its own lifetime, so an old authority still gives two weeks' notice above cer
 The leader looks at a certificate again when it falls due, or it would warn of one that has been renewed.
 
 **Test.** `TestARenewalFallsDueByTheLifetimeOfEachLink` in `internal/trust`, and the alert's own.
+`TestFromNothingToASecuredClusterAndANewCertificate` had expected the warning for new certificates of two days.
+It now expects none for those, and the same warning for ones with four hours left.
