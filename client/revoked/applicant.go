@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -84,7 +85,9 @@ func (w *Watcher) awaitWord(
 	}
 	if q.nonce != "" {
 		hasWord := func() bool { return !w.lacksWordFrom(addr) && !w.isDue() }
-		applicant.Settle(ctx, hasWord) // Other members' admissions may spare the signatures.
+		// Other members' words may spare the signatures, and a handshake.
+		applicant.Settle(ctx, hasWord)
+		w.awaitOtherSeeds(ctx, addr)
 		if !hasWord() {
 			_, _, _ = applicant.ApplyAt(ctx, addr, q.nonce) // The next poll asks again.
 		}
@@ -94,6 +97,25 @@ func (w *Watcher) awaitWord(
 		word.Keys = nil
 	}
 	return word.Answer, word.Member, question{sentAt: w.sinceBegan(word.AskedAt)}, nil
+}
+
+// awaitOtherSeeds waits until each has answered, failed or stayed silent for a while, or until
+// there is a second word.
+func (w *Watcher) awaitOtherSeeds(ctx context.Context, addr string) {
+	for ctx.Err() == nil && w.awaitsFirstWord() {
+		w.mu.Lock()
+		isAwaited := func(seed string) bool { return seed != addr && w.awaited[seed] }
+		isOver := !slices.ContainsFunc(w.tally.seeds, isAwaited)
+		news := w.news
+		w.mu.Unlock()
+		if isOver {
+			return
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // applyThrough is PollThrough with an application. It asks for endorsements only if the members'

@@ -57,7 +57,8 @@ func (w *Watcher) carrierTo(addr string, own Carrier, isOwnOpen bool) (Carrier, 
 			return line.Carrier, nil
 		case line.IsOpen || isOwnOpen:
 			return own, nil
-		case line.IsExpected && !isOverdue: // Its first roster will probably make it wanted.
+		case line.IsExpected && !isOverdue:
+			w.stopAwaiting(addr) // Only a roster makes it wanted, and that follows the survey.
 		case !line.IsWanted && (isOverdue || !w.hearsEnoughDirectly()):
 			return own, nil
 		case isOverdue:

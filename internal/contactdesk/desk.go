@@ -188,11 +188,7 @@ func (d *Desk) answer(
 		return err
 	}
 	var expiresAt time.Time
-	verify := func(chain [][]byte) (cert *x509.Certificate, err error) {
-		cert, expiresAt, err = d.identity.VerifyChain(chain)
-		return cert, err
-	}
-	applicant, err := admission.Check(m.Body, verify)
+	applicant, err := admission.Check(m.Body, d.identity.Verifier(&expiresAt))
 	if err != nil {
 		return err
 	}

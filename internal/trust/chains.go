@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"time"
 
+	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/client/statement"
 )
 
@@ -38,15 +39,18 @@ func (g *goodChains) verify(encoded [][]byte, authorities *x509.CertPool) (goodC
 	return good, nil
 }
 
-// VerifyChain accepts the clients' chains that a handshake would accept now, and returns the first
-// certificate, and when the chain expires. It reads no file.
-func (id *Identity) VerifyChain(encoded [][]byte) (*x509.Certificate, time.Time, error) {
-	now := id.current.Load()
-	good, err := now.goodChains.verify(encoded, now.authorities)
-	if err == nil {
-		err = id.revoked.check(good.leaf)
+// Verifier accepts the clients' chains that a handshake would accept now, and notes in expiresAt
+// when the last of them expires. It reads no file.
+func (id *Identity) Verifier(expiresAt *time.Time) admission.Verifier {
+	return func(encoded [][]byte) (*x509.Certificate, error) {
+		now := id.current.Load()
+		good, err := now.goodChains.verify(encoded, now.authorities)
+		if err != nil {
+			return nil, err
+		}
+		*expiresAt = good.expiresAt
+		return good.leaf, id.revoked.check(good.leaf)
 	}
-	return good.leaf, good.expiresAt, err
 }
 
 // KeyPair is the certificate in use, with its key. It is the same pointer until the files change.

@@ -17,7 +17,7 @@ func TestARememberedChainEndsAsAnyOtherDoes(t *testing.T) {
 		remembered := func(name string, lifetime time.Duration) func() error {
 			gateway := must(Load(issue(t, ca, t.TempDir(), Caller{Gateway, name}, lifetime)))
 			verify := func() error {
-				_, _, err := id.VerifyChain(gateway.KeyPair().Certificate)
+				_, err := id.Verifier(new(time.Time))(gateway.KeyPair().Certificate)
 				return err
 			}
 			must(0, verify())

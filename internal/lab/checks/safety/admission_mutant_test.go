@@ -41,3 +41,68 @@ func TestMutantsOfTheAdmission(t *testing.T) {
 		})
 	}
 }
+
+// These are the safeguards of the gateway's tickets, and of the desk that gives them out.
+func TestMutantsOfFirstContact(t *testing.T) {
+	const (
+		wallet   = "client/contact/wallet.go"
+		words    = "client/contact/words.go"
+		contents = "client/contact/contents.go"
+		desk     = "internal/contactdesk/desk.go"
+	)
+	for _, m := range []struct{ name, test, file, old, new, says string }{
+		{"a refused frontend's ticket is kept", "TestAForwardedAdmission", wallet,
+			"if !o.isDirect && w.config.Refuses(", "if false && w.config.Refuses(", "is misjudged"},
+		{"any host's ticket is kept", "TestAForwardedAdmission", contents,
+			"DNSName: host, ", "", "another host's admission"},
+		{"a remembered chain never expires", "TestAnExpiredMember", contents,
+			"return now.After(cert.NotAfter)", "return false", "is still heard"},
+		{"any ticket replaces one that works", "TestAContactCannotSpoil", wallet,
+			"isWanted := o.isDirect ||", "isWanted := true ||", "has replaced it"},
+		{"a ticket outlasts the frontend's certificate", "TestATicketEndsWith", wallet,
+			", time.Until(cert.NotAfter))", ")", "if member is brief"},
+		{"a ticket outlasts the gateway's certificate", "TestATicketEndsWith", desk,
+			".Certificate, expiresAt)", ".Certificate, expiresAt.AddDate(1, 0, 0))",
+			"if gateway is brief"},
+		{"a gateway ends no ticket", "TestATicketEndsWith", wallet,
+			"e.endsAt.Sub(now) < gap {", "false {", "the ticket ends after"},
+		{"each Gone costs a handshake", "TestForgedRefusals", wallet,
+			" || time.Now().Before(e.doubtAt)", "", "a minute of refusals"},
+		{"any version is a word", "TestAnAnswerIsAWord", words,
+			"return e.version == e.contents.Revocations && ", "return ", "an outdated answer"},
+		{"a Notice is a word", "TestAnAnswerIsAWord", words,
+			"e.askedAt = askedAt", "e.askedAt = time.Now()", "a Notice is a word"},
+		{"a file needs no key", "TestASavedFile", "client/contact/saved.go",
+			"sha256.New, private,", "sha256.New, private[:0],", "without the private key"},
+		{"a saved chain is not checked", "TestASavedFile", contents,
+			"checkedChain{config.RootCAs,", "checkedChain{nil,", "outlasts the trust"},
+		{"a contact calls any address", "TestAContactCallsNo", desk,
+			"return listed, unlisted", "return append(listed, unlisted...), nil", "has aimed"},
+		{"applications have no bound", "TestAConnectionHasFew", desk,
+			"from.own+change > maxOpen", "false", "were open at once"},
+		{"nothing is withdrawn", "TestWorkWhoseCaller", desk,
+			"\t\t\twithdraw()\n", "", "has done the work"},
+		{"a ticket is given under any certificate", "TestNoTicketIsGiven", desk,
+			"!own.Leaf.Equal(issuer)", "false", "passes for the new one's"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/contactdesk", m.test, m.says, edit)
+		})
+	}
+}
+
+func TestMutantsOfRememberedChainsAndOfHearsay(t *testing.T) {
+	const chains = "internal/trust/chains.go"
+	mutant.Mutant{
+		File: chains, Old: "time.Now().Before(known.expiresAt)", New: "known.leaf != nil",
+		Says: "an expired chain",
+	}.CaughtBy(t, "./internal/trust", "TestARememberedChain")
+	mutant.Mutant{
+		File: chains, Old: "id.revoked.check(good.leaf)", New: "nil", Says: "a revoked chain",
+	}.CaughtBy(t, "./internal/trust", "TestARememberedChain")
+	mutant.Mutant{
+		File: "client/revoked/applicant.go", Old: "h.IsDirect || h.IsByRelay", New: "true",
+		Says: "are misjudged",
+	}.CaughtBy(t, "github.com/ledgerline/meridian/client/revoked", "TestAdmissionsAreAFirstWord")
+}

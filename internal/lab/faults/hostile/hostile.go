@@ -70,6 +70,8 @@ type Target struct {
 	Ranges          []*pdpb.Region
 	// TunnelsHonestly makes a Relay lead its tunnels to the members, and not to itself.
 	TunnelsHonestly bool
+	// AsContact, if it is set, makes a Relay take applications.
+	AsContact ContactLie
 	// OwnIP is where the cluster's nodes can call the attacker.
 	OwnIP string
 	// Lure runs honest gateways that prefer the frontend at addr. It returns when ctx ends.

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -167,6 +168,11 @@ func StartRelay(
 	}
 	go port.Accept(at.Magic(fastlane.Magic), r.serve)
 	go port.Accept(at.Magic(fastlane.TunnelMagic), r.tunnel)
+	if target.AsContact != nil {
+		d := &desk{relay: r, members: target.Members, lie: target.AsContact}
+		d.first = map[string][]admission.Message{}
+		go port.Accept(at.Magic(admission.Magic), d.serve)
+	}
 	go at.Serve()
 	go r.announce()
 	context.AfterFunc(ctx, func() { at.Close() })
