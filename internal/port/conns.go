@@ -96,6 +96,8 @@ type accountedConn struct {
 	outbox  *Outbox // Nil if writes block as usual.
 	// turnstiles do not change after the connection is set up.
 	turnstiles turnstiles
+	// skipsTurnstile is set by SkipNextTurnstile. It belongs to the goroutine that reads.
+	skipsTurnstile bool
 
 	// The port's lock guards these. The account and isLight do not change after the connection is
 	// set up.

@@ -58,3 +58,8 @@ func TestAServerWithoutOneOfItsGuardsIsCaught(t *testing.T) {
 	caught("TestGatewaysCannotTake", "the connections are", "conns.go",
 		"spared = append(spared, role)", "")
 }
+
+func TestSkippingTheTurnstileForGoodIsCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/port", "TestOnlyOneReadSkips", "a second read passed",
+		mutant.Edit{File: "internal/port/turnstile.go", Old: "c.skipsTurnstile = false"})
+}

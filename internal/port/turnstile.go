@@ -34,8 +34,17 @@ func (s *connTable) turnstilesOf(owner trust.Owner) turnstiles {
 	return s.turnstiles
 }
 
+// SkipNextTurnstile lets one read of an accepted connection pass no turnstile. It is for the
+// goroutine that reads, when the connection has brought a request for timestamps. The next read is
+// nearly always another, which takes microseconds and starts no goroutine. Any other work that a
+// caller sends still waits, from its second read on.
+func (o *Outbox) SkipNextTurnstile() { o.conn.skipsTurnstile = true }
+
 func (c *accountedConn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)
-	c.turnstiles.reads.Pass()
+	if !c.skipsTurnstile {
+		c.turnstiles.reads.Pass()
+	}
+	c.skipsTurnstile = false
 	return n, err
 }

@@ -43,7 +43,9 @@ func (s *stream) lend(arrived []byte) bool {
 	c.mu.Unlock()
 	begun := s.begin(arrived[prefixBytes:])
 	c.mu.Lock()
-	if !begun {
+	if begun {
+		c.outbox.SkipNextTurnstile()
+	} else {
 		s.lentBytes = 0
 	}
 	return begun

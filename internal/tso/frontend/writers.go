@@ -61,8 +61,8 @@ func (p *asyncRequest) Answer(last timestamp.Timestamp, _ leadership.Fence, err 
 	if s.counted {
 		s.tenant.handedOff.Add(1)
 	}
-	if c.started.Load() == 1 {
-		c.deliver(p) // One write costs the loop little more than waking a writer would.
+	if c.started.Load() <= answersPerWriter {
+		c.deliver(p) // So few are written before another thread has woken and taken a writer.
 	} else if c.push(p) {
 		go c.run()
 	}
