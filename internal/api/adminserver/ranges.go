@@ -81,7 +81,7 @@ func markOutdated(ctx context.Context, leader *placement.Leader, ranges []admin.
 		return err
 	}
 	for i := range ranges {
-		ranges[i].IsOutdated = !nodes.Assess(&ranges[i].Range).SeemsServed()
+		ranges[i].IsOutdated = !nodes.SeemsServed(&ranges[i].Range)
 	}
 	return nil
 }

@@ -410,5 +410,15 @@ func (nodes Nodes) Apart() []rangemap.NodeID {
 // IsRackBound says whether the loss of one rack might stop the range.
 func (s Assessment) IsRackBound() bool { return s.spare == 0 || s.inOneRack > s.spare }
 
-// SeemsServed is also true of a range that shows no fault, on nodes that never report evidence.
-func (s Assessment) SeemsServed() bool { return s.Availability == Served || s.unchecked }
+// SeemsServed is true of a range that is served, and of one that shows no fault on nodes that never
+// report evidence. The usual case takes a third of the time of an assessment.
+func (nodes Nodes) SeemsServed(r *rangemap.Range) bool {
+	replica, isLed := r.On(r.Leader)
+	if lists := nodes[r.Leader].Evidence.Serving; isLed && !replica.Learner && r.Fresh {
+		if lists != nil && has(lists.Served, r.ID) {
+			return true
+		}
+	}
+	assessed := nodes.Assess(r)
+	return assessed.Availability == Served || assessed.unchecked
+}
