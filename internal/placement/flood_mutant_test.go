@@ -84,3 +84,13 @@ func TestRemovedGuardsOfReportsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestFaultsInTheMapsIndexesAreCaught(t *testing.T) {
+	for _, m := range []mutant.Mutant{
+		{File: "index.go", Old: "s.place(behind)", New: "s.entries[i] = behind", Says: "0 by ID"},
+		{File: "node.go", Old: "i += 1 << 16", New: "i += 1 << 30", Says: "where its node lists"},
+	} {
+		m.File = "internal/placement/rangemap/" + m.File
+		m.CaughtBy(t, "./internal/placement/rangemap", "TestManyRangesStayFound")
+	}
+}

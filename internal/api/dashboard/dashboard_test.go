@@ -126,6 +126,24 @@ func TestTheHeatEndsWhileNoLeaderAnswers(t *testing.T) {
 	}
 }
 
+func TestALargeMapIsSweptOnlyOnceItHasStoppedGrowing(t *testing.T) {
+	h := leading(rangeMapOf(t, rangesPerS))
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		h.Now = func() time.Duration { return time.Since(began) }
+		go h.keepMeasuring(t.Context())
+		time.Sleep(heatEvery / 2)
+		for _, wantRows := range []int{0, heatRows} {
+			time.Sleep(heatEvery)
+			h.mu.Lock()
+			if rows := len(h.measured.Loads); rows != wantRows {
+				t.Errorf("after %v, the heat has %d rows", h.Now(), rows)
+			}
+			h.mu.Unlock()
+		}
+	})
+}
+
 func BenchmarkHeat(b *testing.B) {
 	history := leading(rangeMapOf(b, 640_000))
 	for b.Loop() {
