@@ -35,6 +35,7 @@ A floor in the past has a trap too: a clock that starts over a year behind never
 The verdict is logged, and the roll has it, so a later leader neither judges again nor forgets a refusal. That costs one more commit for each node, once.
 
 At first only the first heartbeat was judged, and a recovery let in any node that told no timestamp. [Vouching](bugs/silent-node-moves-in.md) closed both.
+A node was also let in [once the clock had passed its data](bugs/clock-lets-later-node-in.md), which shows nothing about older transactions.
 A node of an earlier Meridian cluster [says so itself](bugs/init-takes-over-meridian-nodes.md).
 
 **What the rule takes on trust.** A node that tells no timestamp is believed once one of the cluster's own ranges is on it, so until then it must not hide its ranges.

@@ -1595,3 +1595,20 @@ These changes were not named above:
 - `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` reached the relay for the same reason. It now takes new gateways until one has drawn the relay.
 - `TestRoutesThatLieBehindAnAnswerAreRead` tested when an edge-triggered reader goes on. Reading is now level-triggered, and `TestADatagramThatLiesBehindAnotherIsRead` has the mutant.
 - `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap.
+
+## Data that the clock has passed
+
+`TestANodeWhoseDataMayBeAheadIsTurnedAway` and `TestWhatVettingHasFoundOutlastsAFailoverAndARestore` demanded that a node be let in once the clock was past its data, which was
+[the bug](bugs/clock-lets-later-node-in.md). The first now demands a refusal, and the step of the second became `TestALaterNodeWaitsUntilNoOlderTransactionCanRead`. Three mutants quote new lines.
+
+## A second reading of disks, vouching and links
+
+A model that wrote none of them read "Old members' disks", "Vouching and foundings" and "Links without connections" beside their diffs. It ran only the tests of the second. Nobody has checked "Data that the clock has passed".
+
+| change | verdict |
+|---|---|
+| Tests that name members in `--disk-lost` | As strict. Only flags and the words of refusals changed, and no assertion went. |
+| `TestOldDiskFromJustAfterARecover` | As strict for the disk that it puts back. |
+| Torture's fault `recover` | **It checks less,** as its entry says: without storage nodes, no member that missed a recovery returns on its disk. `TestAnOldMajorityThatIsStillAliveIsFenced` and the storms still do that. |
+| Vouching and foundings | Stricter. Each step that demanded entry now demands a refusal first. One step went: no test registers a new, empty `meridian-store` after `init --cluster-id` and has its heartbeat accepted, but `TestANodeOfAnEarlierMeridianClusterIsSentToRestore` registers a forgotten one. |
+| The three tests of a fleet's turns | As strict for the rate, which is now checked in each second. They give a link its spread by hand, so they no longer show that the client passes it on. The spread of 8 s is a change of the product. |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -54,9 +55,14 @@ func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 		if !former.IsInDoubt() {
 			return nil, nil // Another heartbeat has come first.
 		}
+		points, err := l.safePoints()
+		if err != nil {
+			return nil, err
+		}
+		safePoint := timestamp.Timestamp(points.Collected)
 		clockMillis, _ := l.member.OracleTime()
 		var record registry.Record
-		record, refusal = l.registry.Vet(m.Node(id), h.Figures, clockMillis)
+		record, refusal = l.registry.Vet(m.Node(id), h.Figures, safePoint, clockMillis)
 		if record.TurnedAway && !former.TurnedAway {
 			slog.Warn("turning a storage node away", "why", refusal)
 		}
@@ -84,4 +90,10 @@ func (o origin) logLead() error {
 		return l.commit(map[string]any{leadership.LeadKey: leadMillis})
 	}
 	return nil
+}
+
+// InheritedNodes lists those that were lately refused because an earlier cluster has served them.
+func InheritedNodes(l *Leader) (ids []rangemap.NodeID) {
+	l.ranges.besideLookups(func(*rangemap.Map) { ids = l.registry.Inherited() })
+	return ids
 }

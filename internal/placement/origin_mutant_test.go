@@ -18,8 +18,16 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 	)
 	for name, m := range map[string]struct{ File, Old, New, By, Says string }{
 		"a later timestamp": {
-			File: newcomersGo, Old: "case highest > max(", New: "case false && highest > max(",
+			File: newcomersGo, Old: "case isLater:", New: "case false && isLater:",
 			By: turnedAway, Says: `answered with ""`,
+		},
+		"data that the clock has passed": {
+			File: newcomersGo, Old: "(hasOnlyOurs ||", New: "(true || hasOnlyOurs ||",
+			By: "TestALaterNodeWaits", Says: "the node that was refused is let in: got true",
+		},
+		"a refusal beside known ranges": {
+			File: newcomersGo, Old: " && !record.TurnedAway\n", New: "\n",
+			By: "TestALaterNodeWaits", Says: "the node of the first range is let in: got true",
 		},
 		"ranges without a timestamp": {
 			File: newcomersGo, Old: "isUntold && bringsRanges", New: "false && bringsRanges",
@@ -53,11 +61,11 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: outlasts, Says: "once our range is on it",
 		},
 		"a forgotten node's own word": {
-			File: newcomersGo, Old: "mayBeOurs && node.isVouchedFor", New: "mayBeOurs",
+			File: newcomersGo, Old: "!(mayBeOurs && node.isVouchedFor)", New: "!mayBeOurs",
 			By: outlasts, Says: "on its own word",
 		},
 		"a node that seems empty": {
-			File: newcomersGo, Old: "(seemsEmpty || (", New: "(seemsEmpty && (",
+			File: newcomersGo, Old: "isUntold && seemsEmpty", New: "false && seemsEmpty",
 			By: seemedEmpty, Says: "a brought range is taken",
 		},
 		"a later report": {

@@ -85,7 +85,8 @@ func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
 	}{
 		"empty":                       {},
 		"made up":                     {ranges: 9, highest: protocol.NoTimestamp},
-		"earlier data":                {ranges: 9, highest: earlier},
+		"earlier data":                {ranges: 9, highest: earlier, refusal: "has data up to"},
+		"earlier data, with a floor":  {ranges: 9, highest: earlier, floor: earlier},
 		"later data":                  {ranges: 9, highest: later, refusal: "has data up to"},
 		"later data and no range":     {highest: later, refusal: "has data up to"},
 		"later data, below the floor": {ranges: 9, highest: later, floor: later},
@@ -215,9 +216,43 @@ func TestWhatVettingHasFoundOutlastsAFailoverAndARestore(t *testing.T) {
 	want(t, "it is let in on its own word", a.tellData(7, 9, protocol.Node{}) == "", false)
 	a.takes(on(report(100, "", "", 1, 3), 2, 7))
 	want(t, "its heartbeat, once our range is on it", a.tellData(7, 9, protocol.Node{}), "")
+}
+
+// A transaction that began at 60 minutes would miss a write from before the founding, which the old
+// oracle has stamped with 70. That stays so when the clock has passed both.
+func TestALaterNodeWaitsUntilNoOlderTransactionCanRead(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, earlier)
+	isLetIn := func(id uint64) bool {
+		return a.tellData(id, 1, protocol.Node{HighestTimestamp: later}) == ""
+	}
+	want(t, "before the clock has passed their data, they are let in",
+		isLetIn(1) || isLetIn(2), false)
 	a.oracleTime.Store(&[2]time.Duration{2 * time.Hour, 0})
-	want(t, "node 4, once the time has passed its data",
-		a.tellData(4, 9, protocol.Node{HighestTimestamp: later}), "")
+	for _, safePoint := range []uint64{0, later - 1, later} {
+		_, err := a.leader().RaiseSafePoint(a.ctx, safePoint)
+		labtest.Must(t, err)
+		want(t, "the node that was refused is let in", isLetIn(2), safePoint == later)
+		want(t, "a node that comes late is let in", isLetIn(3), safePoint == later)
+		want(t, "the node of the first range is let in", isLetIn(1), safePoint == later)
+	}
+}
+
+func TestDataThatTheClusterHasStampedNeedsNoFloor(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	backup := a.Records("")
+	stamped := protocol.Node{HighestTimestamp: earlier}
+	want(t, "a write to the first range, before any heartbeat", a.tellData(1, 1, stamped), "")
+	a.restore(backup)
+	want(t, "a forgotten node", a.put(store(7)), nil)
+	want(t, "it is let in on its own word", a.tellData(7, 9, stamped) == "", false)
+	a.takes(on(report(100, "", "", 1, 3), 1, 7))
+	want(t, "its heartbeat, once our range is on it", a.tellData(7, 9, stamped), "")
 }
 
 func TestOnlyANodeThatIsLetInIsAskedToKeepTheRoll(t *testing.T) {
@@ -310,6 +345,8 @@ func TestANodeOfAnEarlierMeridianClusterIsSentToRestore(t *testing.T) {
 	check("after a restore")
 	_, refusal := a.claim(fencedBy(7, ownFounding), running)
 	want(t, "a node that the restore has forgotten", refusal, nil)
+	want(t, "the nodes that status names", placement.InheritedNodes(a.leader()),
+		[]rangemap.NodeID{8})
 }
 
 // Such a node numbers its own incarnations.

@@ -92,6 +92,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [init-takes-over-meridian-nodes](init-takes-over-meridian-nodes.md): `init --cluster-id` took over nodes that needed `restore`.
 - [learners-replace-suspended-voter](learners-replace-suspended-voter.md): learners recovered by themselves beside suspended voters, which then gave old timestamps.
 - [silent-node-moves-in](silent-node-moves-in.md): a node that told no timestamp brought later data in without a floor.
+- [clock-lets-later-node-in](clock-lets-later-node-in.md): a node with later data was let in once the clock had passed that, so an older transaction missed it.
 - [suspended-only-voter](suspended-only-voter.md): `recover` replaced a suspended only voter without asking.
 - [suspended-majority-after-recover](suspended-majority-after-recover.md): a suspended majority gives old timestamps after a `recover` that asked nothing.
 - [named-keeper-beside-slow-clocks](named-keeper-beside-slow-clocks.md): a recovery that names keepers can send timestamps back under slow clocks.
@@ -598,6 +599,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [handover-called-lost-majority](handover-called-lost-majority.md): a command that met a planned handover said that the majority was lost.
 - [gateway-list-skips-unheard-frontend](gateway-list-skips-unheard-frontend.md): `gateway list` left out the gateways of a frontend that was cut off, and did not say so.
 - [range-list-shows-old-load](range-list-shows-old-load.md): `range list` gave a dead node as the leader of a stopped range, with its last load.
+- [status-misses-inherited-nodes](status-misses-inherited-nodes.md): `status` said HEALTHY after a mistaken `init --cluster-id`.
 - [healthy-beside-cut-gateway](healthy-beside-cut-gateway.md): `status` said HEALTHY while a gateway's calls to one node kept failing.
 - [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.
 - [backup-to-stream-lost](backup-to-stream-lost.md): `backup /dev/stdout` reported success, and the backup never arrived.

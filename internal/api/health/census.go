@@ -42,6 +42,8 @@ type Census struct {
 	Ahead []rangemap.NodeID `json:"ahead,omitempty"`
 	// TurnedAway are the new nodes that are refused, since their data may be above its timestamps.
 	TurnedAway []rangemap.NodeID `json:"turned_away,omitempty"`
+	// Inherited are the nodes that cannot register, since an earlier cluster may have served them.
+	Inherited []rangemap.NodeID `json:"inherited,omitempty"`
 
 	Ranges int   `json:"ranges"`
 	Bytes  int64 `json:"bytes"`
@@ -175,6 +177,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	}
 	c.Ahead = ch.nodesAhead(records)
 	c.noteTurnedAway(records)
+	c.Inherited = placement.InheritedNodes(leader)
 	c.Refused = refusalsOf(records)
 	c.GivenUp = givenUpAmong(records)
 	c.Banned = bansOf(records)

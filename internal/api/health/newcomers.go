@@ -29,3 +29,11 @@ func nodesTurnedAway(o *Overview, _ time.Time) string {
 	return about("node", o.Census.TurnedAway,
 		"the cluster refuses %s, whose data may be above its timestamps")
 }
+
+func nodesInherited(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	return about("node", o.Census.Inherited,
+		"the cluster refuses %s, which an earlier Meridian cluster with this ID may have served")
+}

@@ -166,6 +166,7 @@ func (t *Table) Admit(
 		record.Newcomer = t.needsVetting(j)
 	}
 	if err := t.checkNotInherited(j); err != nil {
+		t.noteInherited(j.ID)
 		return nil, err
 	}
 	if err := j.checkDescription(record); err != nil {

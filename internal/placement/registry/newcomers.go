@@ -2,6 +2,8 @@ package registry
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -13,6 +15,9 @@ import (
 // timestamps, reads miss it. A registration tells nothing of data, so a new node is a newcomer
 // until its first heartbeat has been vetted, and gives no range a route and
 // keeps no roll meanwhile.
+//
+// That the clock has passed such data shows nothing, since a transaction that began below it may
+// still run. Only the operator's floor and the safe point are below every transaction.
 //
 // One that seems empty and tells no timestamp may only be slow to load its ranges. Unless the
 // operator has given a floor, it stays in doubt until one of the cluster's own ranges vouches for
@@ -69,10 +74,24 @@ func (t *Table) checkNotInherited(j Joiner) error {
 		errRefused, j.ID, remedy)
 }
 
+// Inherited lists the nodes that checkNotInherited has lately refused.
+func (t *Table) Inherited() []rangemap.NodeID {
+	maps.DeleteFunc(t.inheritedAt, func(id rangemap.NodeID, at time.Duration) bool {
+		return t.Now()-at > refusalShownFor || t.Nodes[id] != nil
+	})
+	return slices.Sorted(maps.Keys(t.inheritedAt))
+}
+
+func (t *Table) noteInherited(id rangemap.NodeID) {
+	if len(t.inheritedAt) < MaxNodes {
+		t.inheritedAt[id] = t.Now()
+	}
+}
+
 // Vet judges a heartbeat of a node that IsInDoubt. It returns the node's next record, and why the
 // node is turned away, if it is. No later timestamp of the cluster is below clockMillis.
 func (t *Table) Vet(
-	n *rangemap.Node, f protocol.Figures, clockMillis int64,
+	n *rangemap.Node, f protocol.Figures, safePoint timestamp.Timestamp, clockMillis int64,
 ) (record Record, refusal error) {
 	node := t.Nodes[n.ID]
 	record = node.Record
@@ -81,10 +100,15 @@ func (t *Table) Vet(
 	// A later generation may have forgotten that it let a newcomer in.
 	mayBeOurs := record.Unvouched || (record.Newcomer && t.Generation > 1)
 	isUntold := highest == 0 && t.Origin.Timestamp == 0 && !(mayBeOurs && node.isVouchedFor)
+	// The first range has a route at once, so it may be written before its node's first heartbeat.
+	hasOnlyOurs := n.Totals.Replicas > 0 && !bringsRanges && !record.TurnedAway
+	isPast := highest <= timestamp.At(clockMillis)
+	isStampedHere := isPast && (hasOnlyOurs || (mayBeOurs && node.isVouchedFor))
+	isLater := highest > max(t.Origin.Timestamp, safePoint, protocol.NoTimestamp) && !isStampedHere
 	switch {
-	case highest > max(t.Origin.Timestamp, timestamp.At(clockMillis), protocol.NoTimestamp):
+	case isLater:
 		refusal = fmt.Errorf("%w: node %d has data up to the timestamp %d (%s), which is above "+
-			"this cluster's, so reads would miss it: %s", errRefused, n.ID, highest,
+			"this cluster's floor, so reads might miss it: %s", errRefused, n.ID, highest,
 			highest.Time().UTC().Format(time.RFC3339), remedyFor(record))
 	case isUntold && bringsRanges:
 		refusal = fmt.Errorf("%w: node %d brings ranges, and does not say how late their "+
@@ -92,17 +116,18 @@ func (t *Table) Vet(
 	}
 	// The reference node of release 0.2.0 tells 0 until it has data, and always counts its ranges.
 	seemsEmpty := refusal == nil && !record.Can(protocol.Incarnates)
-	record.Unvouched = isUntold && (seemsEmpty || (mayBeOurs && refusal != nil))
+	awaitsVouching := mayBeOurs && refusal != nil
+	record.Unvouched = (isUntold && seemsEmpty) || (awaitsVouching && isPast)
 	record.Newcomer = false
 	record.TurnedAway = refusal != nil
 	return record, refusal
 }
 
 // remedyFor is for a node whose data is later. One that has stored this cluster's fence would not
-// get into another, but no floor could save more than leadership.MaxLead of the wait.
+// get into another.
 func remedyFor(record Record) string {
 	if record.Can(protocol.Incarnates) || record.Can(protocol.ReportsAtOnce) {
-		return "keep the gateways stopped until that time has passed; " +
+		return "it is let in once the safe point has passed that time (see `meridian gc`); " +
 			"to use it as a new node, empty its own directory"
 	}
 	return MoveInRemedy

@@ -53,11 +53,16 @@ type Table struct {
 	Stamps Stamps
 	// UnusedFirstRange is the range of the bootstrap if that looked unused, and otherwise 0.
 	UnusedFirstRange rangemap.RangeID
+	// inheritedAt is when each node of an earlier cluster was last refused. It gets no record.
+	inheritedAt map[rangemap.NodeID]time.Duration
 }
 
 // New returns a table without nodes.
 func New(config Config) *Table {
-	return &Table{Config: config, Nodes: Nodes{}, Stamps: Stamps{}}
+	return &Table{
+		Config: config, Nodes: Nodes{}, Stamps: Stamps{},
+		inheritedAt: map[rangemap.NodeID]time.Duration{},
+	}
 }
 
 // Put takes a record that the log has committed, and says whether the list of nodes has changed.
