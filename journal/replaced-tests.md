@@ -1610,5 +1610,5 @@ A model that wrote none of them read "Old members' disks", "Vouching and foundin
 | Tests that name members in `--disk-lost` | As strict. Only flags and the words of refusals changed, and no assertion went. |
 | `TestOldDiskFromJustAfterARecover` | As strict for the disk that it puts back. |
 | Torture's fault `recover` | **It checks less,** as its entry says: without storage nodes, no member that missed a recovery returns on its disk. `TestAnOldMajorityThatIsStillAliveIsFenced` and the storms still do that. |
-| Vouching and foundings | Stricter. Each step that demanded entry now demands a refusal first. One step went: no test registers a new, empty `meridian-store` after `init --cluster-id` and has its heartbeat accepted, but `TestANodeOfAnEarlierMeridianClusterIsSentToRestore` registers a forgotten one. |
-| The three tests of a fleet's turns | As strict for the rate, which is now checked in each second. They give a link its spread by hand, so they no longer show that the client passes it on. The spread of 8 s is a change of the product. |
+| Vouching and foundings | Stricter. The step in which a new, empty node joins after `init --cluster-id` went, and `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed` now takes it with a real node. |
+| The three tests of a fleet's turns | As strict for the rate, which is now checked in each second. They give a link its spread by hand, and no mutant takes it out of the client. The spread of 8 s is a change of the product. |

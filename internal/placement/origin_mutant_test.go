@@ -22,11 +22,11 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: turnedAway, Says: `answered with ""`,
 		},
 		"data that the clock has passed": {
-			File: newcomersGo, Old: "(hasOnlyOurs ||", New: "(true || hasOnlyOurs ||",
-			By: "TestALaterNodeWaits", Says: "the node that was refused is let in: got true",
+			File: newcomersGo, Old: "(n.Totals.Replicas > 0 ||", New: "(true ||",
+			By: "TestALaterNodeWaits", Says: "a node that comes late is let in: got true",
 		},
 		"a refusal beside known ranges": {
-			File: newcomersGo, Old: " && !record.TurnedAway\n", New: "\n",
+			File: newcomersGo, Old: "!wasAhead", New: "(!wasAhead || true)",
 			By: "TestALaterNodeWaits", Says: "the node of the first range is let in: got true",
 		},
 		"ranges without a timestamp": {
@@ -65,7 +65,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: outlasts, Says: "on its own word",
 		},
 		"a node that seems empty": {
-			File: newcomersGo, Old: "isUntold && seemsEmpty", New: "false && seemsEmpty",
+			File: newcomersGo, Old: "(seemsEmpty || (", New: "(seemsEmpty && (",
 			By: seemedEmpty, Says: "a brought range is taken",
 		},
 		"a later report": {

@@ -248,10 +248,15 @@ func TestDataThatTheClusterHasStampedNeedsNoFloor(t *testing.T) {
 	backup := a.Records("")
 	stamped := protocol.Node{HighestTimestamp: earlier}
 	want(t, "a write to the first range, before any heartbeat", a.tellData(1, 1, stamped), "")
+	a.takes(on(report(100, "", "", 1, 2), 1, 2))
+	want(t, "a node that its peers have written to", a.tellData(2, 9, stamped), "")
+	want(t, "one whose range has not reported is let in", a.tellData(3, 9, stamped) == "", false)
+	a.takes(on(report(100, "", "", 1, 3), 1, 3))
+	want(t, "that node, once it has", a.tellData(3, 9, stamped), "")
 	a.restore(backup)
 	want(t, "a forgotten node", a.put(store(7)), nil)
 	want(t, "it is let in on its own word", a.tellData(7, 9, stamped) == "", false)
-	a.takes(on(report(100, "", "", 1, 3), 1, 7))
+	a.takes(on(report(100, "", "", 1, 4), 1, 7))
 	want(t, "its heartbeat, once our range is on it", a.tellData(7, 9, stamped), "")
 }
 

@@ -100,10 +100,11 @@ func (t *Table) Vet(
 	// A later generation may have forgotten that it let a newcomer in.
 	mayBeOurs := record.Unvouched || (record.Newcomer && t.Generation > 1)
 	isUntold := highest == 0 && t.Origin.Timestamp == 0 && !(mayBeOurs && node.isVouchedFor)
-	// The first range has a route at once, so it may be written before its node's first heartbeat.
-	hasOnlyOurs := n.Totals.Replicas > 0 && !bringsRanges && !record.TurnedAway
-	isPast := highest <= timestamp.At(clockMillis)
-	isStampedHere := isPast && (hasOnlyOurs || (mayBeOurs && node.isVouchedFor))
+	// A range that has a route can be written before all its nodes are vetted. But data that has
+	// once been ahead of the clock is another oracle's.
+	wasAhead := record.TurnedAway && !record.Unvouched
+	mayBeStampedHere := highest <= timestamp.At(clockMillis) && !wasAhead
+	isStampedHere := mayBeStampedHere && (n.Totals.Replicas > 0 || node.isVouchedFor)
 	isLater := highest > max(t.Origin.Timestamp, safePoint, protocol.NoTimestamp) && !isStampedHere
 	switch {
 	case isLater:
@@ -116,8 +117,10 @@ func (t *Table) Vet(
 	}
 	// The reference node of release 0.2.0 tells 0 until it has data, and always counts its ranges.
 	seemsEmpty := refusal == nil && !record.Can(protocol.Incarnates)
-	awaitsVouching := mayBeOurs && refusal != nil
-	record.Unvouched = (isUntold && seemsEmpty) || (awaitsVouching && isPast)
+	record.Unvouched = isUntold && (seemsEmpty || (mayBeOurs && refusal != nil))
+	if isLater {
+		record.Unvouched = mayBeStampedHere
+	}
 	record.Newcomer = false
 	record.TurnedAway = refusal != nil
 	return record, refusal
