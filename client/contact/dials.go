@@ -18,7 +18,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/client/revoked"
 )
 
 const (
@@ -234,7 +233,6 @@ func (w *Wallet) shakeHands(ctx context.Context, addr string, turn *dial) (*cont
 	if isQueued && c.patience > minPatience {
 		w.mu.Lock()
 		w.crowdedUntil = time.Now().Add(queuedPatience + 2*time.Since(began))
-		w.isAtMember = revoked.IsMember(c.certificate)
 		w.mu.Unlock()
 	}
 	c.Conn = NewConn(conn, admission.MaxAnswer, idleTime)

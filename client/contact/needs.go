@@ -165,7 +165,7 @@ func (w *Wallet) apply(c *contactConn, request admission.Request) *application {
 	a := &application{contact: c, request: request, refused: map[string]error{}}
 	if !w.hasAdmission {
 		a.request.Members = true
-		a.request.Relays = !w.config.IsPinned && !w.putsRelaysOff()
+		a.request.Relays = !w.config.IsPinned
 	}
 	c.pending++
 	go w.send(a)

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -62,9 +61,8 @@ type Wallet struct {
 	hasAdmission bool
 	// expectsOld is set if the first contact was of release 0.2.0. The rest probably are too.
 	expectsOld bool
-	// crowdedUntil is for Crowding, and isAtMember says that the queue was a member's.
+	// crowdedUntil is for Crowding.
 	crowdedUntil time.Time
-	isAtMember   bool
 	// news is closed and replaced whenever any of this has changed.
 	news chan struct{}
 }
@@ -175,18 +173,9 @@ func (w *Wallet) For(addr string) (*fastlane.HeldTicket, error) {
 	// A frontend that returns is wanted by the whole fleet. One that is only busy can be asked
 	// through any other.
 	hasFailed := e.failure != nil && !errors.Is(e.failure, fastlane.ErrBusy)
-	n := need{addr: addr, asksItself: hasFailed, isSpread: hasFailed}
-	if w.hasAdmission && w.putsRelaysOff() && !slices.Contains(w.config.Seeds, addr) {
-		n.isSpread = true
-		n.pause = time.Until(w.crowdedUntil)
-	}
-	w.need(n)
+	w.need(need{addr: addr, asksItself: hasFailed, isSpread: hasFailed})
 	return nil, e.failure
 }
-
-// putsRelaysOff is true while a fleet starts at the members. The relays' tickets and sessions cost
-// as much as all the rest, so gateways that still wait for their first timestamp go first.
-func (w *Wallet) putsRelaysOff() bool { return w.isAtMember && time.Now().Before(w.crowdedUntil) }
 
 func (w *Wallet) takesForOld(e *entry) bool { return e.isOld || (w.expectsOld && !e.isNew) }
 
