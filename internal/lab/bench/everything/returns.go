@@ -74,6 +74,8 @@ func (r *run) wipeThenFailOver(ctx context.Context, row *Row) error {
 	defer gateway.close()
 	killed := time.Now()
 	leader.Kill()
+	// Kill waits while the kernel frees gigabytes, and the lookup begins only then.
+	row.addTimeSince("process gone after", killed)
 	if _, err := gateway.locate(ctx, r.Nodes.Ranges-1); err != nil {
 		return err
 	}
