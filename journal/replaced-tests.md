@@ -1612,3 +1612,8 @@ A model that wrote none of them read "Old members' disks", "Vouching and foundin
 | Torture's fault `recover` | **It checks less,** as its entry says: without storage nodes, no member that missed a recovery returns on its disk. `TestAnOldMajorityThatIsStillAliveIsFenced` and the storms still do that. |
 | Vouching and foundings | Stricter. The step in which a new, empty node joins after `init --cluster-id` went, and `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed` now takes it with a real node. |
 | The three tests of a fleet's turns | As strict for the rate, which is now checked in each second. They give a link its spread by hand, and no mutant takes it out of the client. The spread of 8 s is a change of the product. |
+
+## A leader whose file is old
+
+`TestAFileThatIsOldOrDamagedGivesNoOlderRoute` became `TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot` and `TestAFileThatIsDamagedGivesNoOlderRoute`, with the same
+assertions. Such a leader now hands over, so the first cuts it off while it checks that no route is given. Nobody else has checked this yet.

@@ -4,7 +4,37 @@
 A member's file now begins with a table in the order of the keys, from which a leader answers while it builds its map. An empty member copies that file.
 A gateway saves the feed's blocks, and is sent only the records that have changed since. All labels and checks here are a model's.
 
-RESULTS
+## Results
+
+Each run was `meridian-lab bench all --gateways 200 --rate 50000 --route-rate 1000 --ranges 4000000 --stores 500 --callers 50 --server-cores 6 --hold 4s`, with the events
+`wiped-then-failover,member-wiped,cold-start,feed-restart`, on 10 cores of a machine with 32. Three ran side by side, and no answer was wrong. The figures of 34cd99f6 are those
+of an earlier study, on another machine. *First* has [the excused laggard](bugs/wiped-follower-stops-routes.md), the table, the copied file and the log of changes.
+*Final* also continues the file at a start, and has the smaller range map, so its gain is not that of one change. It ran beside the run of 10 million.
+
+| seconds, at 4 million ranges | 34cd99f6 | first, three runs | final, three runs | target |
+|---|---|---|---|---|
+| A wiped follower, and then a failover: the load's longest lookup | 36 | 0.22, 0.25, 0.26 | 0.18, 0.19, 0.28 | 0.5 |
+| The same, until one more caller has a route, with the leader's exit | 36 | 0.47, 0.53, 1.02 | 0.42, 0.64, 1.39 | 0.5 |
+| An empty member has all routes in its memory and on its disk | 31 | 9.3, 9.5, 9.6 | 6.1, 7.7, 8.5 | 6 |
+| A cold start: routes, after the members have settled on a leader | 10 | 0.01, 0.02, 0.02 | 0.02, 0.02, 0.02 | 1 |
+| The same: by how much the longest lookup exceeds the longest wait for a timestamp | | 0.29, 0.32, 0.33 | 0.50, 0.98, 1.13 | |
+| A gateway starts without a file, and is sent 120 MB | 1.5 to 11 | 2.1, 2.4, 2.7 | 2.0, 2.2, 2.7 | |
+| With a current file, and is sent 73 bytes | | 0.19, 0.19, 0.19 | 0.17, 0.35, 1.52 | |
+| After 24,100 moves, and is sent 1.08 MB | | 0.63, 0.65, 0.70 | 0.52, 0.65, 0.69 | 0.5 |
+
+| seconds, one final run of each | 0.4 million | 10 million |
+|---|---|---|
+| A wiped follower, and then a failover: the load's longest lookup | 0.16 | 0.45 |
+| An empty member has all routes | 1.3 | 14.1 |
+| A cold start: routes, after the members have settled on a leader | 0.01 | **23** |
+
+**At 10 million the leader gave no preview.** That cold start came about 8 s after the last of the first reports. The guess is that no member had finished rewriting its file, which takes 2 s of calm
+and about 6 s of writing, so that each had far over 32 MB of changes. It was not repeated, so the target of 1 s is not shown at that size.
+
+The second row includes the wait for the killed process to exit, and is of one caller: by gRPC in the first runs, and a new gateway in the final ones. Its slow runs, and the start of 1.52 s with a current file, are not explained.
+
+By themselves, in one process with 4 million routes on 4 shared cores: reading the file takes 0.4 s, building the map 3.9 s more, of which 3.4 s are on one core, and writing a file 2.4 s.
+Continuing the file saves that last part at every start. The build is what an empty member still waits for. A gateway spends about as long on rebuilding and hashing 12,000 pages, on one core, as on loading its file.
 
 ## A member's file
 
