@@ -40,7 +40,7 @@ var (
 			"internal/version", "internal/machine", "internal/trust", "internal/port",
 			"internal/protolimit", "internal/nonce", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp",
-			"internal/tso/xdp", "internal/tso/ticketed", "nodekit"},
+			"internal/tso/xdp", "internal/tso/ticketed", "internal/tso/cores", "nodekit"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
 			"internal/api/nodelist",
 			"internal/pdext", "internal/store", "internal/revocation"},

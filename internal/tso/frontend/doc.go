@@ -41,7 +41,7 @@
 //   - pacer.go is congestion control: it tells gateways how often they may ask. surge.go makes it
 //     quick, linger.go prepares gateways for bursts, pause.go keeps a pause from misleading it, and
 //     pollgap.go paces a relay's polls.
-//   - neighbours.go divides the cores among frontends that share a machine.
+//   - peak.go fits the loops to the load, and gives them cores of their own (package cores).
 //   - share.go and backlog.go keep one identity from starving the others.
 //   - roster.go keeps the roster, the list of frontends and their loads that gateways choose from.
 //   - report.go tells the members how good this frontend's links to them are (package linkmap).

@@ -45,11 +45,8 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			Says: "an honest identity lingers",
 		},
 		"TestLingeringShortens/mostly_older": {
-			File: dir + "linger.go", Old: "return lingering > all/2",
-			New: "return lingering > 0*all", Says: "median has risen",
-		},
-		"TestFrontendsGiveUpLoops": {
-			File: dir + "neighbours.go", Old: "(n.loops+1)/2", New: "1", Says: "a liar's",
+			File: dir + "linger.go", Old: "return lingering > r.count()/2",
+			New: "return lingering > 0", Says: "median has risen",
 		},
 	} {
 		t.Run(test, func(t *testing.T) {

@@ -19,44 +19,70 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// These are all shares of the linger plus minRound, so that no machine's speed is in them.
+// These are all shares of the linger plus minRound, so that no machine's speed is in them. They
+// hold the linger just above the knee, where about one burst in three needs the interval.
 const (
 	// An interval that exceeds the linger by less than toleratedExcess is taken for noise.
-	toleratedExcess = 0.1
+	toleratedExcess = 0.02
 	// The linger rises by risePerS times the excess beyond that, of which at most maxExcess counts.
 	// A stall can make the interval very long, and must not leave such a linger behind.
 	risePerS  = 20
-	maxExcess = 0.15
-	// It sinks by sinkPerS, which is 5% between bursts that are 200 ms apart. After calmS seconds
+	maxExcess = 0.4
+	// Nor does an interval count that is only coming down again, with the frontend under leastFull.
+	leastFull = 0.7
+	// It sinks by sinkPerS, which is 2% between bursts that are 200 ms apart. After calmS seconds
 	// with no rise that has doubled, and it goes on growing with the square of the time.
-	sinkPerS = 0.25
+	sinkPerS = 0.08
 	calmS    = 0.5
 )
 
 // lingerTracker is the slow controller. Its zero value is that of a frontend with room.
 type lingerTracker struct {
 	level time.Duration
-	// calmFor is how long the interval has not been needed.
+	// calmFor is how long the interval has not been needed. fullest is the highest latelyFull in
+	// the present calmS of that time.
 	calmFor time.Duration
+	fullest float64
 }
 
-// step takes the length of a round and the interval that it called for, and returns the linger.
-// isObeyed says that most of the round's messages came from gateways that can linger. The others
-// get the linger as a longer interval, which would raise the median of a fleet of their kind.
-func (t *lingerTracker) step(length, interval time.Duration, isObeyed bool) time.Duration {
+// round is what the slow controller hears of one round of the quick one.
+type round struct {
+	// interval is what the round has called for.
+	length, interval time.Duration
+	// full is the round's rate of messages, and latelyFull that of the last few rounds. Both are
+	// shares of the highest rate of the last seconds.
+	full, latelyFull float64
+	// isObeyed says that most of the messages came from gateways that can linger. The others get
+	// the linger as a longer interval, which would raise the median of a fleet of their kind.
+	isObeyed bool
+}
+
+// step returns the linger after a round.
+func (t *lingerTracker) step(r round) time.Duration {
 	scale := float64(t.level + minRound)
-	excess := min(float64(interval-t.level)/scale-toleratedExcess, maxExcess)
-	var rise float64
-	if isObeyed && excess > 0 {
-		// A round may have begun with a silence, which is no time in which the interval was needed.
-		rise = risePerS * excess * min(length, 2*(interval+minRound)).Seconds()
+	excess := min(float64(r.interval-t.level)/scale-toleratedExcess, maxExcess)
+	calmBefore := t.calmFor.Seconds() / calmS
+	if r.isObeyed && excess > 0 {
 		t.calmFor = 0
+		t.fullest = 0
 	} else {
-		t.calmFor += length
+		t.calmFor += r.length
+		t.fullest = max(t.fullest, r.latelyFull)
+	}
+	var rise float64
+	if t.calmFor == 0 && r.full > leastFull {
+		// A long round has begun with a silence or a stall, and counts for no more than two others.
+		rise = risePerS * excess * min(r.length, 2*(t.level+minRound)).Seconds()
 	}
 	calm := t.calmFor.Seconds() / calmS
-	sink := sinkPerS * (1 + calm*calm) * length.Seconds()
+	sink := sinkPerS * (1 + calm*calm) * r.length.Seconds()
 	t.level += time.Duration(scale * max(rise-sink, -1))
+	if int(calm) > int(calmBefore) {
+		// If even the bursts have left room, a flood has ended. An uneven fleet's messages go with
+		// about the square root of the linger, which says how much of that is still needed.
+		t.level = time.Duration(float64(t.level) * t.fullest * t.fullest)
+		t.fullest = 0
+	}
 	t.level = min(max(t.level, 0), fastlane.MaxInterval)
 	if t.level < minRound/2 {
 		return 0 // It would save few messages, and cost each gateway a timer for every batch.
@@ -72,12 +98,11 @@ func (r *reports) noteLingering(from *tenant, canLinger bool) {
 }
 
 func (r *reports) mostlyLinger() bool {
-	var all, lingering int64
+	var lingering int64
 	for _, bucket := range r {
-		all += bucket.count
 		lingering += bucket.lingering
 	}
-	return lingering > all/2
+	return lingering > r.count()/2
 }
 
 func (p *pacer) lingerFor(t *tenant) time.Duration {

@@ -99,7 +99,9 @@ func TestAStallLeavesNoLongLingerBehind(t *testing.T) {
 	tracker := lingerTracker{level: 4 * time.Millisecond}
 	var linger time.Duration
 	for range 3 {
-		linger = tracker.step(30*time.Millisecond, 30*time.Millisecond, true)
+		linger = tracker.step(round{
+			length: 30 * time.Millisecond, interval: 30 * time.Millisecond, full: 1, isObeyed: true,
+		})
 	}
 	if linger > 6*time.Millisecond {
 		t.Errorf("three long rounds raised the linger from 4 ms to %v", linger)
@@ -120,7 +122,7 @@ func TestOthersNeverLingerForALiar(t *testing.T) {
 			p.note(&own, liar, time.Second, 0)
 			own.noteLingering(liar, true)
 		}
-		p.collect(now, &own, false)
+		p.collect(now, &own)
 		longest = max(longest, p.lingerFor(liar))
 		if linger := p.lingerFor(honest); linger > 0 {
 			t.Fatalf("after %v without a queue, an honest identity lingers for %v", now, linger)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/tso/cores"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
@@ -37,9 +38,9 @@ type requester struct {
 // apart from reading requestSocket to steal work, and sending single datagrams through ping.
 type loop struct {
 	frontend *Frontend
-	// number is the loop's place among the frontend's, and thread is the ID of its thread.
+	// number is the loop's place among the frontend's.
 	number int
-	thread atomic.Int64
+	thread cores.Thread
 	// onlyPolls marks the loop that a member keeps for other frontends' polls.
 	onlyPolls bool
 	// requestSocket is on the frontend's port, and takes batches and other frontends' polls.
@@ -59,7 +60,6 @@ type loop struct {
 	reports    reports
 	reportedAt time.Duration
 	pauses     pauseWatch
-	moderation udp.Moderation
 	// answered counts the datagrams that the present pass has sent to gateways.
 	answered int
 	// warmed is written by warmSessions, and never read.
@@ -88,12 +88,19 @@ type loop struct {
 // run makes passes until the inbox is closed. A pass waits, reads whatever is ready, starts the
 // polls that are due, and sends all that it has queued with one system call for each socket.
 func (l *loop) run() {
-	l.thread.Store(int64(udp.TakeThread()))
-	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, l.inbox.wakeup)
+	l.thread.Take()
+	pollsLoop := l.frontend.loops[len(l.frontend.loops)-1]
+	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, pollsLoop.requestSocket, l.inbox.wakeup)
 	for {
 		l.wait()
-		replies, requests, events := l.waiter.Ready()
+		l.thread.Tend(l.waiter.WokeAt())
+		replies, requests, polls, events := l.waiter.Ready()
 		l.answered = 0
+		if polls {
+			// A poll stands for dozens of requests, so it waits for none.
+			l.readRequests(pollsLoop)
+			l.requestSocket.Flush()
+		}
 		if replies {
 			l.readReplies()
 		}
@@ -101,7 +108,7 @@ func (l *loop) run() {
 		if requests {
 			read = l.readRequests(l)
 		}
-		read += l.readXDP(requests)
+		read += l.readXDP()
 		if requests || read > 0 {
 			l.noteRead(read)
 		}
@@ -126,7 +133,7 @@ func (l *loop) run() {
 		l.tickChecks()
 		l.pollSocket.Flush()
 		l.requestSocket.Flush()
-		if replies || read > 0 {
+		if replies || polls || read > 0 {
 			l.waiter.Worked()
 		}
 		l.report(read)
@@ -139,23 +146,28 @@ func (l *loop) report(read int) {
 		return
 	}
 	l.frontend.cost.NotePass(udp.Elapsed()-l.waiter.WokeAt(), read+l.answered)
-	if l.now-l.reportedAt > minRound/2 {
-		l.frontend.pacer.collect(l.now, &l.reports, l.moderation.NapUntil() > l.reportedAt)
+	// A round from which the requests are hidden would pass for a calm one.
+	isBlind := l.pauses.isHiding && read > 0
+	if l.now-l.reportedAt > minRound/2 && !isBlind {
+		l.frontend.pacer.collect(l.now, &l.reports)
 		l.reportedAt = l.now
 	}
 }
 
-// wait chooses how to wait. A loop that has deferred work does not block. Otherwise it naps off
-// peak, spins near the peak, and sleeps when it has had no work lately.
+// wait chooses how to wait. A loop that has deferred work does not block. Otherwise it spins
+// near the peak, and sleeps when it has had no work lately.
+//
+// While some loops are pinned, the others share the spare cores with all else. So they do not spin,
+// and the pinned loops answer the polls.
 func (l *loop) wait() {
-	napLeft := l.moderation.NapUntil() - l.now
+	fe := l.frontend
+	isPinned := l.thread.IsPinned()
+	isBesidePinned := !isPinned && fe.loops[0].thread.IsPinned()
+	l.waiter.Watch(!(l.onlyPolls && isBesidePinned), isPinned && fe.config.Member != nil)
 	switch {
 	case l.deferrals.waiting > 0:
 		l.waiter.Spin()
-	case napLeft > 0:
-		l.progress.Sleeps()
-		l.waiter.Nap(napLeft)
-	case l.waiter.MaySpin() && l.frontend.nearPeak.Load():
+	case l.waiter.MaySpin() && fe.nearPeak.Load() && !isBesidePinned:
 		l.waiter.Spin()
 	default:
 		l.progress.Sleeps()
@@ -178,9 +190,6 @@ func (l *loop) wakeAt() (at time.Duration, limited bool) {
 // noteRead takes the size of a read from the loop's own socket.
 func (l *loop) noteRead(read int) {
 	fe := l.frontend
-	mayNap := !l.onlyPolls && fe.steering.OffPeak() &&
-		fe.sessions.count.Load() > udp.MinSessionsToNap
-	l.moderation.NoteRead(l.now, read, mayNap)
 	l.fullBursts++
 	if read < udp.Burst {
 		l.fullBursts = 0
@@ -231,9 +240,9 @@ func (l *loop) xdpQueues() []*xdp.Queue {
 	return l.frontend.xdp.Queues()
 }
 
-// readXDP is readRequests for AF_XDP. During a nap it reads only if the socket has been read too.
-func (l *loop) readXDP(hasReadSocket bool) int {
-	if len(l.xdpQueues()) == 0 || (l.moderation.NapUntil() > l.now && !hasReadSocket) {
+// readXDP is readRequests for AF_XDP.
+func (l *loop) readXDP() int {
+	if len(l.xdpQueues()) == 0 {
 		return 0
 	}
 	n, waited := l.requestSocket.ReceiveXDP()

@@ -97,7 +97,7 @@ func (g *crowdGateway) Ask(to *gateway.Frontend, q batch.Batch) {
 		member.busyUntil = max(member.busyUntil, c.now) + cost
 		c.at(member.busyUntil, func() {
 			member.pacer.note(&member.reports, &c.tenant, reported, 0)
-			member.pacer.collect(c.now, &member.reports, false)
+			member.pacer.collect(c.now, &member.reports)
 			answer := gateway.Answer{Serial: q.Serial, Held: crowdHeld}
 			answer.Interval = member.pacer.current()
 			c.at(c.now+crowdPath+crowdHeld+c.jitter(), func() {

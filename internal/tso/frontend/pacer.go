@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
 const (
@@ -64,6 +63,13 @@ type bucketReports struct {
 	inSocket, reported, squares float64
 }
 
+func (r *reports) count() (messages int64) {
+	for _, bucket := range r {
+		messages += bucket.count
+	}
+	return messages
+}
+
 // pacer decides a frontend's interval. It is safe for concurrent use.
 type pacer struct {
 	// interval and linger apply to the buckets whose bits are not set in exempt. The interval is
@@ -71,6 +77,8 @@ type pacer struct {
 	interval atomic.Int64
 	linger   atomic.Int64
 	exempt   atomic.Uint32
+	// The loops read those for every message, so what is written often gets another cache line.
+	_ [64]byte
 
 	mu        sync.Mutex
 	reports   reports
@@ -112,10 +120,11 @@ func (p *pacer) note(own *reports, from *tenant, reported, inSocket time.Duratio
 	}
 }
 
-// collect empties a loop's sums, and ends the round if it is due. If the loop has been napping, the
-// length of a nap is taken off the delay, since that part is no queue.
-func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
-	p.mu.Lock()
+// collect empties a loop's sums, and ends the round if it is due.
+func (p *pacer) collect(now time.Duration, own *reports) {
+	if !p.mu.TryLock() {
+		return // A loop must not wait for a lock. Its sums keep until the next call.
+	}
 	defer p.mu.Unlock()
 	for bucket, r := range own {
 		p.reports[bucket].count += r.count
@@ -125,7 +134,7 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 		p.reports[bucket].reported += r.reported
 		p.reports[bucket].squares += r.squares
 	}
-	p.followSurge(now, own, napping)
+	p.followSurge(now, own)
 	*own = reports{}
 	length := now - p.roundAt
 	if length < max(p.current(), minRound) {
@@ -136,11 +145,12 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	if p.perS < minPacedPerS {
 		delay = 0
 	}
-	if napping {
-		delay = max(delay-udp.NapLength, 0)
-	}
-	interval := p.control(delay)
-	linger := p.tracker.step(length, interval, p.reports.mostlyLinger())
+	full := float64(p.reports.count()) / length.Seconds() / max(p.peakPerS, 1)
+	interval := p.control(delay, full)
+	linger := p.tracker.step(round{
+		length: length, interval: interval, isObeyed: p.reports.mostlyLinger(),
+		full: full, latelyFull: p.perS / max(p.peakPerS, 1),
+	})
 	p.linger.Store(int64(linger))
 	p.interval.Store(int64(max(interval, linger)))
 	p.intervalSum += p.current()
@@ -149,19 +159,19 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 	p.roundAt = now
 }
 
-// meanSinceAsked is the mean interval since the last call. Rounds are driven by traffic, so if
-// there was none, the interval is forgotten here.
-func (p *pacer) meanSinceAsked() time.Duration {
+// meanSinceAsked returns the mean interval since the last call, and the linger. Rounds are driven
+// by traffic, so if there was none, both are forgotten here.
+func (p *pacer) meanSinceAsked() (interval, linger time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.rounds == 0 {
 		p.forget()
-		return 0
+		return 0, 0
 	}
 	mean := p.intervalSum / time.Duration(p.rounds)
 	p.intervalSum = 0
 	p.rounds = 0
-	return mean
+	return mean, min(time.Duration(p.linger.Load()), mean)
 }
 
 // forget makes the controllers start again from zero.
@@ -246,10 +256,10 @@ func (s bucketReports) networkDelay() time.Duration {
 	return time.Duration((mean - deviation) / 2)
 }
 
-// control takes one round's delay, and returns the next interval. Gateways count the interval from
-// when their batch left the queue, so a round of them all is the interval plus the delay, and
-// whatever is added to the one comes off the other.
-func (p *pacer) control(delay time.Duration) time.Duration {
+// control takes one round's delay and how full it was (see round), and returns the next interval.
+// Gateways count the interval from when their batch left the queue, so a round of them all is the
+// interval plus the delay, and whatever is added to the one comes off the other.
+func (p *pacer) control(delay time.Duration, full float64) time.Duration {
 	interval := p.current()
 	target := (minRound + interval) / targetPart
 	// Only a queue that stands for two rounds counts, as in CoDel. A pause makes a shorter one.
@@ -261,7 +271,10 @@ func (p *pacer) control(delay time.Duration) time.Duration {
 	if delay > target/2 {
 		p.calm = 0
 	}
-	if p.calm > calmRounds {
+	// Half the interval brings at most twice the messages, so an overshoot can be undone at once.
+	if p.calm > 0 && interval > leastPause && full < 0.5 {
+		interval /= 2
+	} else if p.calm > calmRounds {
 		interval -= interval / calmPart
 	}
 	return min(max(interval, 0), fastlane.MaxInterval)

@@ -19,7 +19,7 @@ func TestOthersDoNotInheritTheIntervalOfALiarThatPauses(t *testing.T) {
 		for i := 0; i < 30 && now < 2*time.Second; i++ {
 			p.note(&own, liar, time.Second, 0)
 		}
-		p.collect(now, &own, false)
+		p.collect(now, &own)
 		longest = max(longest, p.intervalFor(liar))
 		if wait := p.intervalFor(honest); wait > 0 {
 			t.Fatalf("after %v without a queue, an honest identity must wait %v", now, wait)

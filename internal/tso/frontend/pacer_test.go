@@ -156,7 +156,7 @@ func (f *fleet) serve(g *simulatedGateway, serial uint64, delay, inSocket time.D
 	if !f.unpaced {
 		f.pacer.note(&f.reports, g.tenant, delay, inSocket)
 		f.reports.noteLingering(g.tenant, g.lingers)
-		f.pacer.collect(f.now, &f.reports, false)
+		f.pacer.collect(f.now, &f.reports)
 	}
 	reply := fastlane.Reply{Interval: f.pacer.intervalFor(g.tenant)}
 	if g.lingers {
@@ -264,7 +264,7 @@ func TestAnIdentityThatLiesAboutDelaysSlowsOnlyItself(t *testing.T) {
 			for range liarsPerRound {
 				p.note(&own, liar, time.Hour, 0)
 			}
-			p.collect(round*minRound, &own, false)
+			p.collect(round*minRound, &own)
 			if interval := p.intervalFor(honest); interval != 0 {
 				t.Fatalf("%d lies a round gave the others a pause of %v", liarsPerRound, interval)
 			}
@@ -282,7 +282,7 @@ func TestMachinesWhoseDatagramsComeInClumpsAreAllPaced(t *testing.T) {
 		for range 2000 {
 			p.note(&own, &tenant{bucket: uint(round % buckets)}, 0, time.Millisecond)
 		}
-		p.collect(time.Duration(round)*minRound, &own, false)
+		p.collect(time.Duration(round)*minRound, &own)
 	}
 	for bucket := range uint(buckets) {
 		if p.intervalFor(&tenant{bucket: bucket}) == 0 {
@@ -322,9 +322,10 @@ func TestAGatewayThatIgnoresItsIntervalGetsNoMoreAnswers(t *testing.T) {
 
 func TestAFrontendSaysItIsOverloadedOnlyWhileThatLasts(t *testing.T) {
 	var m meter
+	var linger time.Duration
 	hold := func(interval, length time.Duration) bool {
 		for range length / announceEvery {
-			m.noteInterval(interval)
+			m.notePacing(interval, linger)
 		}
 		return m.overloaded
 	}
@@ -336,6 +337,14 @@ func TestAFrontendSaysItIsOverloadedOnlyWhileThatLasts(t *testing.T) {
 	}
 	if hold(0, overloadedAfter) {
 		t.Error("it is still reported after it has passed")
+	}
+	linger = overloadedInterval + time.Millisecond
+	if hold(linger, time.Minute) {
+		t.Error("the linger of an ordinary peak counts as overload")
+	}
+	linger = 2 * overloadedInterval
+	if !hold(linger, overloadedAfter) {
+		t.Error("the linger of a flood does not count as overload")
 	}
 }
 

@@ -22,13 +22,20 @@ const (
 type pauseWatch struct {
 	// readAt is when the loop last read a burst, and resumedAt when its last pause ended.
 	readAt, resumedAt time.Duration
+	// isLone says that no earlier pause's queue was left at that one. isHiding is the last result
+	// of sawPause.
+	isLone, isHiding bool
 }
 
-// sawPause takes how long a burst has waited, and says whether it has waited through a pause.
+// sawPause takes how long a burst has waited, and says whether it has waited through a lone pause.
+// A loop that pauses again before it has worked that queue off is short of processor time, and the
+// pacer must see that like any other overload.
 func (w *pauseWatch) sawPause(now, waited time.Duration) bool {
 	if min(waited, now-w.readAt) > leastPause {
+		w.isLone = now-waited >= w.resumedAt
 		w.resumedAt = now
 	}
 	w.readAt = now
-	return waited > 0 && now-waited < w.resumedAt
+	w.isHiding = w.isLone && waited > 0 && now-waited < w.resumedAt
+	return w.isHiding
 }

@@ -25,6 +25,10 @@ func TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer(t *testing.T) {
 		{"the first after a pause", 1100, 95, true},
 		{"one that arrived late in that pause", 1104, 6, true},
 		{"one that arrived after it", 1105, 4, false},
+		{"the first after another pause", 1200, 90, true},
+		{"one after a second pause, before that queue was worked off", 1220, 100, false},
+		{"one after a third", 1240, 35, false},
+		{"one after a lone pause again", 1400, 50, true},
 	} {
 		got := w.sawPause(time.Duration(burst.atMs)*time.Millisecond,
 			time.Duration(burst.waitedMs)*time.Millisecond)

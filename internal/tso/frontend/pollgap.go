@@ -18,11 +18,17 @@ const (
 )
 
 // pollGap is the least time from one of a loop's polls to its next. It does not apply to retries.
-func (fe *Frontend) pollGap() time.Duration { return time.Duration(fe.relayPollGap.Load()) }
+// While gateways linger, it is as long as the queue that the pacer aims for. That halves the polls.
+func (fe *Frontend) pollGap() time.Duration {
+	whileLingering := min(time.Duration(fe.pacer.linger.Load())/targetPart, minRound/4)
+	return max(time.Duration(fe.relayPollGap.Load()), whileLingering)
+}
 
 // retryGap is the same for retries. Each brings a detour, and so polls among the members too, just
 // when they may need their links for an election. It costs them about three times as many packets.
-func (fe *Frontend) retryGap() time.Duration { return max(4*fe.pollGap(), policy.MinRetry) }
+func (fe *Frontend) retryGap() time.Duration {
+	return max(4*time.Duration(fe.relayPollGap.Load()), policy.MinRetry)
+}
 
 // relayPollGap is for a relay that uses so many loops. All relays that have gateways share one poll
 // in each pollCost.

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/internal/trust"
-	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
 const (
@@ -220,12 +218,6 @@ func (fe *Frontend) Busy() bool {
 	})
 }
 
-// isBusy says whether a frontend is near enough to its capacity to favour latency over processor
-// time.
-func isBusy(frontend fastlane.Frontend) bool {
-	return frontend.Messages > udp.BusyMessagesPerS*uint32(frontend.Loops)
-}
-
 // Leader is the address of the member that leads, as far as the roster knows, or empty.
 func (fe *Frontend) Leader() string {
 	for _, frontend := range fe.roster.listed() {
@@ -243,13 +235,12 @@ func (fe *Frontend) announce(ctx context.Context) {
 	defer ticker.Stop()
 	var meter meter
 	var fleet gateway.FleetPeak
-	neighbours := neighbours{cores: runtime.NumCPU(), loops: loopCount}
+	sharer := fe.newSharer()
+	defer sharer.Review(false)
 	for turn := 0; ; turn++ {
 		now := fe.config.Machine.Now()
 		self := meter.read(fe, now)
-		self.Loops = uint8(neighbours.review(self, fe.roster.listed(), fe.waitedForCores))
-		fe.steering.Limit(int(self.Loops))
-		fe.steering.Review(float64(self.Messages)*fe.cost.PerMessage().Seconds(), isBusy(self))
+		fe.reviewLoops(sharer, &self)
 		if fe.config.Ailments != nil {
 			self.Flags |= fe.config.Ailments()
 		}
@@ -269,8 +260,6 @@ func (fe *Frontend) announce(ctx context.Context) {
 		fe.tenants.review(now, listed)
 		fe.holds.age(turn)
 		fe.reporter.noteLoad(self, listed)
-		polledByBusyFrontend := fe.config.Member != nil && slices.ContainsFunc(listed, isBusy)
-		fe.nearPeak.Store(isBusy(self) || polledByBusyFrontend)
 		for _, l := range fe.loops {
 			l.relink(ctx, members)
 			l.checkLinks(turn, self)

@@ -75,6 +75,7 @@ func newWaits() prometheus.Histogram {
 
 // A frontend counts as overloaded once its interval has been at least overloadedInterval for most
 // of overloadedAfter. Pacing is then the larger part of a gateway's wait on any local network.
+// A linger counts for half, since it makes the longest waits half as long as such an interval does.
 const (
 	overloadedInterval = 5 * time.Millisecond
 	overloadedAfter    = 3 * time.Second
@@ -95,7 +96,7 @@ func (m *meter) read(fe *Frontend, now time.Duration) fastlane.Frontend {
 	stats := fe.Stats()
 	seconds := max(now-m.at, announceEvery/2).Seconds()
 	answers := stats.Answers - m.last.Answers
-	interval := fe.pacer.meanSinceAsked()
+	interval, linger := fe.pacer.meanSinceAsked()
 	self := fastlane.Frontend{
 		Addr: fe.config.Addr, Zone: fe.config.Zone, Loops: uint8(loopCount),
 		IntervalUnits: uint8(min(interval/fastlane.IntervalUnit, 255)),
@@ -105,7 +106,7 @@ func (m *meter) read(fe *Frontend, now time.Duration) fastlane.Frontend {
 	for _, l := range fe.loops {
 		self.WorstWaitMicros = max(self.WorstWaitMicros, uint32(l.counters.worstWait.Swap(0)/1000))
 	}
-	m.noteInterval(interval)
+	m.notePacing(interval, linger)
 	if m.overloaded {
 		self.Flags |= fastlane.IsOverloaded
 	}
@@ -114,8 +115,8 @@ func (m *meter) read(fe *Frontend, now time.Duration) fastlane.Frontend {
 	return self
 }
 
-func (m *meter) noteInterval(interval time.Duration) {
-	if interval >= overloadedInterval {
+func (m *meter) notePacing(interval, linger time.Duration) {
+	if interval-linger/2 >= overloadedInterval {
 		m.pacedFor = min(m.pacedFor+announceEvery, overloadedAfter)
 	} else {
 		m.pacedFor = max(m.pacedFor-announceEvery, 0)

@@ -32,7 +32,7 @@ type surge struct {
 }
 
 // followSurge takes a loop's sums. The caller holds mu.
-func (p *pacer) followSurge(now time.Duration, own *reports, napping bool) {
+func (p *pacer) followSurge(now time.Duration, own *reports) {
 	for _, r := range own {
 		p.surge.count += r.count
 		p.surge.inSocket += r.inSocket
@@ -44,7 +44,7 @@ func (p *pacer) followSurge(now time.Duration, own *reports, napping bool) {
 	before := p.surge
 	p.surge = surge{since: now, last: delay}
 	share := delay / (float64(minRound+p.current()) + delay)
-	if share <= surgeShare || napping || p.perS < minPacedPerS {
+	if share <= surgeShare || p.perS < minPacedPerS {
 		return
 	}
 	p.surge.longest = max(before.longest, delay)

@@ -16,7 +16,8 @@ func (l *loop) warmSessions(n int) {
 	}
 	var sum byte
 	for _, s := range sessions {
-		sum |= byte(s.ID) | byte(s.pacedUntil.Load())
+		sum |= byte(s.ID) | byte(s.pacedUntil.Load()) | byte(s.checkDueAt.Load())
+		sum |= byte(s.Features) | byte(len(s.frontend))
 	}
 	for _, s := range sessions {
 		sum |= s.Warm()

@@ -16,7 +16,6 @@
 //   - [Steering] tells the kernel which loop gets each datagram (SO_REUSEPORT with a BPF program),
 //     and uses no more loops than the load needs.
 //   - [Waiter] decides how a loop waits: it spins near the peak, and otherwise sleeps in ppoll.
-//   - [Moderation] makes a loop nap between reads off peak, so that one wake-up serves many.
 //   - [Progress] lets a loop steal work from another that has fallen behind.
 //   - [EventFD] lets other goroutines wake a loop.
 //

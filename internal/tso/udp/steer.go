@@ -40,7 +40,6 @@ type Steering struct {
 	gatewayLoops int
 	// askBacklog and pollBacklog say that a loop has had a backlog since the last review.
 	askBacklog, pollBacklog atomic.Bool
-	offPeak                 atomic.Bool
 	// askLoops is a copy of asks for the loops to read, and widened is called when it rises.
 	askLoops atomic.Int32
 	widened  func()
@@ -63,9 +62,6 @@ func (s *Steering) Start(one *Socket, sockets, gatewayLoops int, widened func())
 	s.Review(0, false)
 }
 
-// OffPeak says that the frontend should save processor time, at the price of a little latency.
-func (s *Steering) OffPeak() bool { return s.offPeak.Load() }
-
 // LoopsInUse is how many loops, from the first, now take gateways' requests.
 func (s *Steering) LoopsInUse() int { return int(s.askLoops.Load()) }
 
@@ -84,7 +80,6 @@ func (s *Steering) Widen(polls bool) {
 	if polls {
 		s.use(s.asks, s.sockets)
 	} else {
-		s.offPeak.Store(false)
 		s.use(s.gatewayLoops, s.polls)
 	}
 }
@@ -96,6 +91,13 @@ func (s *Steering) Limit(gatewayLoops int) {
 	s.gatewayLoops = gatewayLoops
 }
 
+// Limited is how many loops may be given requests.
+func (s *Steering) Limited() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.gatewayLoops
+}
+
 // Review takes the cores' worth of work that gateways bring, and gives up the loops that are not
 // needed for it. Polls are not counted, since the faster they are answered the more there are.
 func (s *Steering) Review(cores float64, busy bool) {
@@ -104,9 +106,7 @@ func (s *Steering) Review(cores float64, busy bool) {
 	asks := min(1+int(cores/coresPerLoop), s.gatewayLoops)
 	polls := 1
 	backlogged := s.askBacklog.Swap(false)
-	offPeak := !backlogged && !busy
-	s.offPeak.Store(offPeak)
-	if !offPeak {
+	if backlogged || busy {
 		asks = s.gatewayLoops
 	}
 	if s.pollBacklog.Swap(false) {

@@ -1,8 +1,6 @@
 package udp
 
 import (
-	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -41,15 +39,6 @@ func TakeThread() int {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(timeSlice)}, 0)
 	}
 	return unix.Gettid()
-}
-
-// WaitedForCore is how long a thread of this process has spent on a run queue, or zero if the
-// kernel does not say.
-func WaitedForCore(thread int) time.Duration {
-	stats, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/schedstat", thread))
-	var ranNanos, waitedNanos int64
-	_, _ = fmt.Sscan(string(stats), &ranNanos, &waitedNanos)
-	return time.Duration(waitedNanos)
 }
 
 // ShortenTimeSlices gives the process's other threads a short time slice too, and new threads

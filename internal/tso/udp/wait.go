@@ -38,10 +38,11 @@ const (
 const (
 	repliesFD = iota
 	requestsFD
+	pollsFD
 	eventsFD
 )
 
-// Waiter is how one loop waits for its two sockets and its EventFD. Near the peak the loop spins,
+// Waiter is how one loop waits for its sockets and its EventFD. Near the peak the loop spins,
 // for two reasons. Waking a core costs more than answering a request. And the kernel often wakes a
 // thread on the core of the busy thread that sent to it, which slows both.
 //
@@ -56,11 +57,13 @@ type Waiter struct {
 }
 
 // NewWaiter returns a Waiter for the socket on which the members' replies arrive, the socket on
-// which requests arrive, and the EventFD that other goroutines signal.
-func NewWaiter(replies, requests *Socket, events EventFD) Waiter {
+// which requests arrive, that for other frontends' polls, and the EventFD that other goroutines
+// signal.
+func NewWaiter(replies, requests, polls *Socket, events EventFD) Waiter {
 	return Waiter{fds: []unix.PollFd{
 		repliesFD:  {Fd: int32(replies.fd), Events: unix.POLLIN},
 		requestsFD: {Fd: int32(requests.fd), Events: unix.POLLIN},
+		pollsFD:    {Fd: int32(polls.fd)},
 		eventsFD:   {Fd: int32(events.fd), Events: unix.POLLIN},
 	}}
 }
@@ -71,10 +74,22 @@ var started = time.Now()
 // machine, and must be used only for decisions about speed.
 func Elapsed() time.Duration { return time.Since(started) }
 
+// Watch says whether requests and polls end a wait. At first, only requests do.
+func (w *Waiter) Watch(requests, polls bool) {
+	w.fds[requestsFD].Events = 0
+	if requests {
+		w.fds[requestsFD].Events = unix.POLLIN
+	}
+	w.fds[pollsFD].Events = 0
+	if polls {
+		w.fds[pollsFD].Events = unix.POLLIN
+	}
+}
+
 // Ready says what the last wait found to be readable.
-func (w *Waiter) Ready() (replies, requests, events bool) {
+func (w *Waiter) Ready() (replies, requests, polls, events bool) {
 	return w.fds[repliesFD].Revents != 0, w.fds[requestsFD].Revents != 0,
-		w.fds[eventsFD].Revents != 0
+		w.fds[pollsFD].Revents != 0, w.fds[eventsFD].Revents != 0
 }
 
 // WokeAt is when the last wait ended.
@@ -123,19 +138,6 @@ func (w *Waiter) Sleep(timeout time.Duration, limited bool, queues []*xdp.Queue)
 	w.fds = w.fds[:eventsFD+1]
 	w.wokeAt = Elapsed()
 	w.idle = w.wokeAt-began > idleAfter
-}
-
-// Nap is a short sleep that replies and events end, but requests do not. If it runs to its end, it
-// reports requests as ready, because reading an empty socket costs no more than asking about it.
-func (w *Waiter) Nap(length time.Duration) {
-	requests := &w.fds[requestsFD]
-	requests.Events = 0
-	timedOut := rawPoll(w.fds, length)
-	requests.Events = unix.POLLIN
-	if timedOut {
-		requests.Revents = unix.POLLIN
-	}
-	w.wokeAt = Elapsed()
 }
 
 // rawPoll is ppoll without telling the Go runtime, so the goroutine keeps its processor.

@@ -86,6 +86,8 @@ func serve(c *call) (int, unix.Errno) {
 		time.Sleep(yieldTime)
 	case unix.SYS_SCHED_SETATTR:
 		// Work takes no time, so priorities change nothing.
+	case unix.SYS_SCHED_GETAFFINITY:
+		return 0, unix.ENOSYS // There are no cores to divide.
 	case unix.SYS_CLOCK_GETTIME:
 		if c.int(0) != unix.CLOCK_BOOTTIME && c.int(0) != unix.CLOCK_MONOTONIC {
 			refuse("the clock %d", c.int(0))

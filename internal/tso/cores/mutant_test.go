@@ -1,0 +1,38 @@
+package cores
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestMutantsOfTheCoresAreCaught(t *testing.T) {
+	const dir = "internal/tso/cores/"
+	for test, m := range map[string]mutant.Mutant{
+		"TestTakenNames": {
+			File: dir + "sharer.go", Old: "fewest := (s.loops + 1) / 2", New: "fewest := 1",
+			Says: "a squatter has left",
+		},
+		"TestStarvedThreads": {
+			File: dir + "sharer.go", Old: "(isHungry && s.lent >= mostLent)", New: "false",
+			Says: "in a storm",
+		},
+		"TestLoopsLeaveCores": {
+			File: dir + "sharer.go", Old: "max(2*s.lastRest, firstRest)", New: "firstRest",
+			Says: "beside a stranger",
+		},
+		"TestNothingIsPinned": {
+			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
+			Says: "with stock clients",
+		},
+		"TestALoopKeepsItsCore": {
+			File: dir + "thread.go", Old: "_ = unix.SchedSetaffinity(before, &t.applied.others)",
+			New: "", Says: "its last thread",
+		},
+	} {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			m.CaughtBy(t, "./"+dir, "^"+test)
+		})
+	}
+}

@@ -1,0 +1,248 @@
+package cores
+
+import (
+	"io"
+	"slices"
+)
+
+// These are shares of a core, or counts of reviews. See journal/own-cores.md.
+const (
+	// maxSeats is the most frontends that count each other.
+	maxSeats = 16
+	// Loops are pinned once each has waited for pinAtWait of its time. A pinned loop waits for
+	// about a hundredth, and one beside a stranger for a third or more.
+	pinAtWait   = 0.02
+	crowdedWait = 0.2
+	// The spare cores are full when each is idle for less than fullIdle. A frontend whose threads
+	// had them all would give up a loop after hungryReviews of that, which outlasts a collection.
+	fullIdle      = 0.1
+	hungryReviews = 4
+	// It takes the loop back after calmReviews in which the rest of them would have been idle for
+	// calmIdle.
+	calmIdle    = 0.3
+	calmReviews = 20
+	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
+	firstRest   = 20
+	longestRest = 2400
+)
+
+// host is the machine, as a Sharer sees it.
+type host interface {
+	// allowed lists the cores that the calling thread may run on.
+	allowed() []int
+	// take holds a name until the result is closed. It fails if the name is taken.
+	take(name string) (io.Closer, error)
+	isTaken(name string) bool
+	// measure covers the time since its last call.
+	measure() (usage, error)
+	// arrange pins the first loops to a core each, and keeps all other threads on the spare cores.
+	arrange(pinned, spare []int)
+}
+
+// usage is in cores, as means over a period.
+type usage struct {
+	// loopsWaited is for how long the loops were ready to run without running.
+	loopsRan, loopsWaited, othersRan float64
+	// idle is by core, and lastCores has the core on which each loop last ran.
+	idle      map[int]float64
+	lastCores []int
+}
+
+// Sharer decides how many loops serve gateways, and where threads run. It is not safe for
+// concurrent use.
+type Sharer struct {
+	host host
+	// loops is how many could serve gateways. quota is the cores' worth of time that the process
+	// may use.
+	loops, quota int
+	peak
+}
+
+// peak is a Sharer's state from the start of a peak to its end.
+type peak struct {
+	// cores are those that the process was given.
+	cores []int
+	// seat is nil unless the frontend holds the one with the number seatNumber.
+	seat       io.Closer
+	seatNumber int
+	// pinned has the core of each pinned loop, and claims their names.
+	pinned []int
+	claims []io.Closer
+	// spare is where the other threads are confined to, or nil.
+	spare []int
+	// lent counts the loops that were given up for the other threads.
+	lent   int
+	hunger float64
+	calm   int
+	// resting counts down the reviews of a rest, which began with lastRest.
+	resting, lastRest int
+}
+
+// NewSharer takes the threads of all loops, of which the first so many can serve gateways, and the
+// cores' worth of time that the process may use. wake must make each loop start a pass.
+func NewSharer(threads []*Thread, loops, quota int, wake func()) *Sharer {
+	return &Sharer{host: &linux{threads: threads, wake: wake}, loops: loops, quota: quota}
+}
+
+// Review must be called a few times a second, and with false before the frontend closes. It returns
+// how many loops should serve gateways, and whether those are pinned.
+func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
+	if !isNearPeak {
+		s.leave()
+		return s.loops, false
+	}
+	isFirst := s.cores == nil
+	if isFirst {
+		s.cores = s.host.allowed()
+	}
+	// Under a quota the cores belong to others too, and the kernel knows best which are free.
+	if len(s.cores) == 0 || len(s.cores) > s.quota {
+		s.cores = nil
+		return s.loops, false
+	}
+	share := s.share()
+	// Any process of this machine could take names, so at most half of the loops are given up.
+	fewest := (s.loops + 1) / 2
+	loops = min(max(share, fewest), s.loops)
+	u, err := s.host.measure()
+	s.resting = max(s.resting-1, 0)
+	if isFirst || err != nil {
+		return loops, len(s.pinned) > 0
+	}
+	if len(s.pinned) > 0 {
+		s.giveWay(u, loops-fewest)
+	}
+	// Stock clients' requests cost the other threads far more than the loops.
+	isForLoops := s.resting == 0 && (s.spare != nil || u.loopsRan > u.othersRan)
+	wantsPins := len(s.pinned) > 0 || u.loopsWaited > pinAtWait*float64(loops)
+	if isForLoops && wantsPins && loops <= share {
+		loops = max(loops-s.lent, fewest)
+		s.pin(loops, u.lastCores)
+	} else {
+		s.pin(0, nil)
+	}
+	s.arrange(isForLoops)
+	if len(s.pinned) > 0 {
+		return len(s.pinned), true
+	}
+	return loops, false
+}
+
+// share takes a seat, and returns this frontend's part of all the cores but one.
+func (s *Sharer) share() int {
+	for number := 0; s.seat == nil && number < maxSeats; number++ {
+		if seat, err := s.host.take(seatName(s.cores, number)); err == nil {
+			s.seat = seat
+			s.seatNumber = number
+		}
+	}
+	if s.seat == nil {
+		return 0
+	}
+	var before, after int
+	for number := range maxSeats {
+		switch {
+		case number == s.seatNumber || !s.host.isTaken(seatName(s.cores, number)):
+			// No other frontend sits here.
+		case number < s.seatNumber:
+			before++
+		default:
+			after++
+		}
+	}
+	return (len(s.cores) - 1 + after) / (before + 1 + after)
+}
+
+// giveWay lends a loop's core to the other threads, takes one back, or starts a rest.
+func (s *Sharer) giveWay(u usage, mostLent int) {
+	var idle float64
+	for _, core := range s.spare {
+		idle += u.idle[core]
+	}
+	spare := float64(len(s.spare))
+	if idle < fullIdle*spare {
+		s.hunger += min(u.othersRan/spare, 1)
+	} else {
+		s.hunger = 0
+	}
+	s.calm++
+	if idle-1 < calmIdle*(spare-1) {
+		s.calm = 0
+	}
+	isHungry := s.hunger >= hungryReviews
+	switch {
+	case u.loopsWaited > crowdedWait*float64(len(s.pinned)) || (isHungry && s.lent >= mostLent):
+		s.lastRest = min(max(2*s.lastRest, firstRest), longestRest)
+		s.resting = s.lastRest
+		s.lent = 0
+		s.hunger = 0
+	case isHungry:
+		s.lent++
+		s.hunger = 0
+	case s.calm >= calmReviews && s.lent > 0:
+		s.lent--
+		s.calm = 0
+	}
+}
+
+// pin claims or frees cores until so many loops have one, or only one core is left. It prefers
+// those on which the loops last ran, since the kernel has spread them around any strangers.
+func (s *Sharer) pin(loops int, preferred []int) {
+	for len(s.pinned) > loops {
+		last := len(s.pinned) - 1
+		_ = s.claims[last].Close()
+		s.pinned = s.pinned[:last]
+		s.claims = s.claims[:last]
+	}
+	if len(s.pinned) == loops {
+		return
+	}
+	free := s.freeCores()
+	for _, core := range slices.Concat(preferred, s.cores) {
+		i := slices.Index(free, core)
+		if i < 0 || len(free) == 1 || len(s.pinned) == loops {
+			continue
+		}
+		free = slices.Delete(free, i, i+1)
+		if claim, err := s.host.take(coreName(core)); err == nil {
+			s.pinned = append(s.pinned, core)
+			s.claims = append(s.claims, claim)
+		}
+	}
+	if len(s.pinned) < (s.loops+1)/2 {
+		s.pin(0, nil) // The others have yet to free this frontend's share.
+	}
+}
+
+func (s *Sharer) freeCores() []int {
+	isTaken := func(core int) bool { return s.host.isTaken(coreName(core)) }
+	return slices.DeleteFunc(slices.Clone(s.cores), isTaken)
+}
+
+// arrange moves the threads in every review, because Go may start one on a loop's core.
+func (s *Sharer) arrange(mayConfine bool) {
+	var free []int
+	if mayConfine {
+		free = s.freeCores()
+	}
+	// Loops that are not pinned need more than the spare cores.
+	if len(s.pinned) > 0 && len(free) > 0 {
+		s.spare = free
+		s.host.arrange(s.pinned, free)
+		return
+	}
+	s.pin(0, nil)
+	if s.spare != nil {
+		s.spare = nil
+		s.host.arrange(nil, s.cores)
+	}
+}
+
+// leave undoes everything.
+func (s *Sharer) leave() {
+	s.arrange(false)
+	if s.seat != nil {
+		_ = s.seat.Close()
+	}
+	s.peak = peak{}
+}

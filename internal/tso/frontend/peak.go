@@ -1,0 +1,38 @@
+package frontend
+
+// This file fits a frontend's loops to its load, and to the cores that it can have.
+
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/tso/cores"
+	"github.com/ledgerline/meridian/internal/tso/udp"
+)
+
+// isBusy says whether a frontend is near enough to its capacity to favour latency over processor
+// time. Pacing lowers the mean rate of messages, and must not make it look calm.
+func isBusy(frontend fastlane.Frontend) bool {
+	least := udp.BusyMessagesPerS * uint32(frontend.Loops)
+	return frontend.Messages > least || (frontend.Interval() > 0 && frontend.Messages > least/4)
+}
+
+func (fe *Frontend) newSharer() *cores.Sharer {
+	var threads []*cores.Thread
+	for _, l := range fe.loops {
+		threads = append(threads, &l.thread)
+	}
+	return cores.NewSharer(threads, loopCount, processors, fe.wakeLoops)
+}
+
+// reviewLoops takes the frontend's next announcement, and sets its Loops.
+func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
+	self.Loops = uint8(fe.steering.Limited())
+	isPolledByBusy := fe.config.Member != nil && slices.ContainsFunc(fe.roster.listed(), isBusy)
+	fe.nearPeak.Store(isBusy(*self) || isPolledByBusy)
+	loops, arePinned := sharer.Review(fe.nearPeak.Load())
+	self.Loops = uint8(loops)
+	fe.steering.Limit(loops)
+	work := float64(self.Messages) * fe.cost.PerMessage().Seconds()
+	fe.steering.Review(work, arePinned || isBusy(*self))
+}
