@@ -27,7 +27,7 @@ var sizes = map[string]int{
 	"internal/placement/planner.Planner": 277,
 	"internal/placement.Leader":          197,
 
-	namedDurations: 693,
+	namedDurations: 692,
 }
 
 // notProduct are the directories of tests, tools and examples.

@@ -19,9 +19,9 @@
 //
 // A [Sharer] makes the decisions, and gives way in two cases:
 //
-//   - The spare cores are full. The frontend that uses them most gives up a loop, and its core. If
-//     that would leave it under half of its loops, it stops pinning for a while.
+//   - The spare cores are short. The frontend that uses them most gives up a loop, and its core. If
+//     they are full although it is down to half of its loops, it stops pinning for a while.
 //   - Pinned loops still wait, so their cores are shared with a stranger. It stops likewise.
 //
-// A [Thread] carries them out for one loop. journal/own-cores.md has the measurements.
+// journal/own-cores.md has the measurements.
 package cores

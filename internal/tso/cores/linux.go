@@ -13,8 +13,8 @@ import (
 
 // linux is the host of a real process.
 type linux struct {
-	threads []*Thread
-	wake    func()
+	// threads has the ID of each loop's thread.
+	threads []int
 	// The rest is what the last call of measure read.
 	at      time.Time
 	process float64
@@ -59,16 +59,11 @@ func (h *linux) measure() (u usage, err error) {
 		last := before.cores[core]
 		u.idle[int(core)] = (stat.Idle + stat.Iowait - last.Idle - last.Iowait) / seconds
 	}
-	for _, t := range h.threads {
-		id := int(t.id.Load())
+	for _, id := range h.threads {
 		stat, core := readThread(fs, id)
 		h.loops[id] = stat
 		u.lastCores = append(u.lastCores, core)
-		last, isKnown := before.loops[id]
-		if !isKnown {
-			u.loopsRan++ // It has changed threads, which only a busy loop does.
-			continue
-		}
+		last := before.loops[id]
 		u.loopsRan += time.Duration(stat.RunningNanoseconds-last.RunningNanoseconds).Seconds() /
 			seconds
 		u.loopsWaited += time.Duration(stat.WaitingNanoseconds-last.WaitingNanoseconds).Seconds() /
@@ -89,24 +84,17 @@ func readThread(fs procfs.FS, id int) (times procfs.ProcSchedstat, lastCore int)
 	return times, int(stat.Processor)
 }
 
-// arrange moves the other threads, and leaves it to each loop to move itself, since only that knows
-// for sure which thread it has.
 func (h *linux) arrange(pinned, spare []int) {
-	others := setOf(spare)
-	_ = machine.EachThread(func(id int) {
-		isIt := func(t *Thread) bool { return t.id.Load() == int64(id) }
-		if !slices.ContainsFunc(h.threads, isIt) {
-			_ = unix.SchedSetaffinity(id, &others)
+	move := func(id int) {
+		set := setOf(spare)
+		if i := slices.Index(h.threads, id); i >= 0 && i < len(pinned) {
+			set = setOf(pinned[i : i+1])
 		}
-	})
-	for i, t := range h.threads {
-		p := &placement{loop: others, others: others, isPinned: i < len(pinned)}
-		if p.isPinned {
-			p.loop = setOf(pinned[i : i+1])
-		}
-		t.wanted.Store(p)
+		_ = unix.SchedSetaffinity(id, &set) // A refusal costs only speed.
 	}
-	h.wake()
+	// A thread that Go starts during the first walk may inherit the cores of before.
+	_ = machine.EachThread(move)
+	_ = machine.EachThread(move)
 }
 
 func setOf(cores []int) (set unix.CPUSet) {

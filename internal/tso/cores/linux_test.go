@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,55 +26,36 @@ func TestANameIsHeldByOneAtATime(t *testing.T) {
 	}
 }
 
-// Goroutines that keep yielding make the loop's goroutine change threads.
-func TestALoopKeepsItsCoreWhenItChangesThreads(t *testing.T) {
-	loop := new(Thread)
-	h := linux{threads: []*Thread{loop}, wake: func() {}}
+func TestALoopIsMovedAwayFromTheOtherThreads(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	loop := unix.Gettid()
+	h := linux{threads: []int{loop}}
 	all := h.allowed()
 	if len(all) < 2 {
 		t.Skip("this needs two cores")
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	var isOver atomic.Bool
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer isOver.Store(true)
-	for range 8 {
-		running.Go(func() {
-			for !isOver.Load() {
-				runtime.Gosched()
-			}
-		})
-	}
-	expect := func(what string, thread int, cores []int) {
+	expect := func(loopCores, otherCores []int) {
 		t.Helper()
-		var got unix.CPUSet
-		_ = unix.SchedGetaffinity(thread, &got)
-		if got != setOf(cores) {
-			t.Errorf("%s is not on the cores %v", what, cores)
+		other := make(chan []int)
+		go func() { other <- h.allowed() }()
+		if got := <-other; !slices.Equal(got, otherCores) {
+			t.Errorf("another thread is on the cores %v, and not on %v", got, otherCores)
+		}
+		if got := h.allowed(); !slices.Equal(got, loopCores) {
+			t.Errorf("the loop is on the cores %v, and not on %v", got, loopCores)
 		}
 	}
-	loop.Take()
 	h.arrange(all[:1], all[1:])
-	var now time.Duration
-	for changes := 0; changes < 20; now += 2 * yieldEvery {
-		before := unix.Gettid()
-		loop.Tend(now)
-		expect("the loop", 0, all[:1])
-		if unix.Gettid() != before {
-			changes++
-			expect("its last thread", before, all[1:])
-		}
-	}
+	expect(all[:1], all[1:])
 	h.arrange(nil, all)
-	loop.Tend(now)
-	expect("the loop, after the peak,", 0, all)
+	expect(all, all)
 }
 
 func TestTheKernelSaysWhatTheLoopsHaveUsed(t *testing.T) {
-	loop := new(Thread)
-	loop.Take()
-	h := linux{threads: []*Thread{loop}}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	h := linux{threads: []int{unix.Gettid()}}
 	if _, err := h.measure(); err != nil {
 		t.Fatal(err)
 	}

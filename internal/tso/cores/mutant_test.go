@@ -14,7 +14,7 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 			Says: "a squatter has left",
 		},
 		"TestStarvedThreads": {
-			File: dir + "sharer.go", Old: "(isHungry && s.lent >= mostLent)", New: "false",
+			File: dir + "sharer.go", Old: "s.hunger >= fullReviews", New: "false",
 			Says: "in a storm",
 		},
 		"TestLoopsLeaveCores": {
@@ -24,10 +24,6 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 		"TestNothingIsPinned": {
 			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
 			Says: "with stock clients",
-		},
-		"TestALoopKeepsItsCore": {
-			File: dir + "thread.go", Old: "_ = unix.SchedSetaffinity(before, &t.applied.others)",
-			New: "", Says: "its last thread",
 		},
 	} {
 		t.Run(test, func(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+
+	"golang.org/x/sys/unix"
 )
 
 // seatName is held by one of the busy frontends that may run on just these cores. Frontends that
@@ -22,10 +24,12 @@ func coreName(core int) string { return fmt.Sprint("@meridian/core/", core) }
 
 func (*linux) take(name string) (io.Closer, error) { return net.ListenPacket("unixgram", name) }
 
+// isTaken connects, because a trial bind would make the name look taken to another frontend.
 func (*linux) isTaken(name string) bool {
-	conn, err := net.Dial("unixgram", name)
-	if err == nil {
-		_ = conn.Close()
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
 	}
-	return err == nil
+	defer unix.Close(fd)
+	return unix.Connect(fd, &unix.SockaddrUnix{Name: name}) == nil
 }

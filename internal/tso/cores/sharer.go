@@ -13,13 +13,14 @@ const (
 	// about a hundredth, and one beside a stranger for a third or more.
 	pinAtWait   = 0.02
 	crowdedWait = 0.2
-	// The spare cores are full when each is idle for less than fullIdle. A frontend whose threads
-	// had them all would give up a loop after hungryReviews of that, which outlasts a collection.
-	fullIdle      = 0.1
-	hungryReviews = 4
-	// It takes the loop back after calmReviews in which the rest of them would have been idle for
-	// calmIdle.
-	calmIdle    = 0.3
+	// The spare cores are short when each is idle for less than shortIdle, and full at fullIdle. A
+	// frontend whose threads had them all would give up a loop after one review of the first, and
+	// stop pinning after fullReviews of the second, which outlasts a collection.
+	shortIdle   = 0.25
+	fullIdle    = 0.1
+	fullReviews = 4
+	// It takes a loop back after calmReviews in which the rest would have been idle for calmIdle.
+	calmIdle    = 0.4
 	calmReviews = 20
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
@@ -68,8 +69,8 @@ type peak struct {
 	// pinned has the core of each pinned loop, and claims their names.
 	pinned []int
 	claims []io.Closer
-	// spare is where the other threads are confined to, or nil.
-	spare []int
+	// spare is where the other threads are confined to, or nil. arranged is what pinned was then.
+	spare, arranged []int
 	// lent counts the loops that were given up for the other threads.
 	lent   int
 	hunger float64
@@ -78,10 +79,10 @@ type peak struct {
 	resting, lastRest int
 }
 
-// NewSharer takes the threads of all loops, of which the first so many can serve gateways, and the
-// cores' worth of time that the process may use. wake must make each loop start a pass.
-func NewSharer(threads []*Thread, loops, quota int, wake func()) *Sharer {
-	return &Sharer{host: &linux{threads: threads, wake: wake}, loops: loops, quota: quota}
+// NewSharer takes the IDs of all loops' threads, of which the first so many can serve gateways, and
+// the cores' worth of time that the process may use.
+func NewSharer(threads []int, loops, quota int) *Sharer {
+	return &Sharer{host: &linux{threads: threads}, loops: loops, quota: quota}
 }
 
 // Review must be called a few times a second, and with false before the frontend closes. It returns
@@ -111,6 +112,8 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	}
 	if len(s.pinned) > 0 {
 		s.giveWay(u, loops-fewest)
+	} else {
+		s.lent = min(int(u.othersRan/(1-calmIdle)), loops-fewest)
 	}
 	// Stock clients' requests cost the other threads far more than the loops.
 	isForLoops := s.resting == 0 && (s.spare != nil || u.loopsRan > u.othersRan)
@@ -160,7 +163,8 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 		idle += u.idle[core]
 	}
 	spare := float64(len(s.spare))
-	if idle < fullIdle*spare {
+	mayLend := s.lent < mostLent
+	if idle < fullIdle*spare || (mayLend && idle < shortIdle*spare) {
 		s.hunger += min(u.othersRan/spare, 1)
 	} else {
 		s.hunger = 0
@@ -169,14 +173,12 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 	if idle-1 < calmIdle*(spare-1) {
 		s.calm = 0
 	}
-	isHungry := s.hunger >= hungryReviews
 	switch {
-	case u.loopsWaited > crowdedWait*float64(len(s.pinned)) || (isHungry && s.lent >= mostLent):
+	case u.loopsWaited > crowdedWait*float64(len(s.pinned)) || s.hunger >= fullReviews:
 		s.lastRest = min(max(2*s.lastRest, firstRest), longestRest)
 		s.resting = s.lastRest
-		s.lent = 0
 		s.hunger = 0
-	case isHungry:
+	case mayLend && s.hunger >= 1:
 		s.lent++
 		s.hunger = 0
 	case s.calm >= calmReviews && s.lent > 0:
@@ -219,7 +221,7 @@ func (s *Sharer) freeCores() []int {
 	return slices.DeleteFunc(slices.Clone(s.cores), isTaken)
 }
 
-// arrange moves the threads in every review, because Go may start one on a loop's core.
+// arrange moves the threads if anything has changed.
 func (s *Sharer) arrange(mayConfine bool) {
 	var free []int
 	if mayConfine {
@@ -227,8 +229,11 @@ func (s *Sharer) arrange(mayConfine bool) {
 	}
 	// Loops that are not pinned need more than the spare cores.
 	if len(s.pinned) > 0 && len(free) > 0 {
-		s.spare = free
-		s.host.arrange(s.pinned, free)
+		if !slices.Equal(free, s.spare) || !slices.Equal(s.pinned, s.arranged) {
+			s.spare = free
+			s.arranged = slices.Clone(s.pinned)
+			s.host.arrange(s.pinned, free)
+		}
 		return
 	}
 	s.pin(0, nil)

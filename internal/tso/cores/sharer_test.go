@@ -33,9 +33,13 @@ func (free heldName) Close() error {
 	return nil
 }
 
-func (p *fakeProcess) allowed() []int              { return p.cores }
-func (p *fakeProcess) isTaken(name string) bool    { return p.machine.names[name] }
-func (p *fakeProcess) arrange(pinned, spare []int) { p.pinned, p.spare = slices.Clone(pinned), spare }
+func (p *fakeProcess) allowed() []int           { return p.cores }
+func (p *fakeProcess) isTaken(name string) bool { return p.machine.names[name] }
+
+func (p *fakeProcess) arrange(pinned, spare []int) {
+	p.pinned = slices.Clone(pinned)
+	p.spare = spare
+}
 
 func (p *fakeProcess) take(name string) (io.Closer, error) {
 	if p.isTaken(name) {
@@ -191,17 +195,18 @@ func TestStarvedThreadsGetMoreCores(t *testing.T) {
 		}
 	}
 	setLoad(1, 0)
-	m.review(hungryReviews - 1)
-	m.expect(t, "during a collection", 3, 3, 3)
 	m.review(1)
+	setLoad(2, 0)
+	m.review(fullReviews - 1)
+	m.expect(t, "during a collection", 2, 3, 3)
 	setLoad(1.2, 0.3)
 	m.review(5 * calmReviews)
 	m.expect(t, "while the leader needs two cores", 2, 3, 3)
-	setLoad(0.3, 0.7)
+	setLoad(0.3, 0.8)
 	m.review(calmReviews + 1)
 	m.expect(t, "once it does not", 3, 3, 3)
 	setLoad(2, 0)
-	m.review(2*hungryReviews + 1)
+	m.review(fullReviews + 2)
 	m.expect(t, "in a storm", 0, 3, 3)
 }
 

@@ -28,6 +28,18 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			File: dir + "loop.go", Old: "&& !isAfterPause {", New: "&& (true || isAfterPause) {",
 			Says: "a pause's queue",
 		},
+		"TestOnlyAQueueThatAPause": {
+			File: dir + "pause.go", Old: "w.isLone = now-waited >= w.resumedAt",
+			New: "w.isLone = true", Says: "after a second pause",
+		},
+		"TestAnOvershoot": {
+			File: dir + "pacer.go", Old: "interval /= 2", New: "interval -= interval / calmPart",
+			Says: "to come down",
+		},
+		"TestAFloodsLinger": {
+			File: dir + "linger.go", Old: "calm*calm*calm*calm", New: "calm",
+			Says: "after a flood",
+		},
 		"TestRelaysShareABudget": {
 			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",
 			Says: "a loop polled",

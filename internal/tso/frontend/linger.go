@@ -31,7 +31,7 @@ const (
 	// Nor does an interval count that is only coming down again, with the frontend under leastFull.
 	leastFull = 0.7
 	// It sinks by sinkPerS, which is 2% between bursts that are 200 ms apart. After calmS seconds
-	// with no rise that has doubled, and it goes on growing with the square of the time.
+	// with no rise that has doubled, and it goes on growing with the fourth power of the time.
 	sinkPerS = 0.08
 	calmS    = 0.5
 )
@@ -39,19 +39,16 @@ const (
 // lingerTracker is the slow controller. Its zero value is that of a frontend with room.
 type lingerTracker struct {
 	level time.Duration
-	// calmFor is how long the interval has not been needed. fullest is the highest latelyFull in
-	// the present calmS of that time.
+	// calmFor is how long the interval has not been needed.
 	calmFor time.Duration
-	fullest float64
 }
 
 // round is what the slow controller hears of one round of the quick one.
 type round struct {
 	// interval is what the round has called for.
 	length, interval time.Duration
-	// full is the round's rate of messages, and latelyFull that of the last few rounds. Both are
-	// shares of the highest rate of the last seconds.
-	full, latelyFull float64
+	// full is its rate of messages, as a share of the highest of the last seconds.
+	full float64
 	// isObeyed says that most of the messages came from gateways that can linger. The others get
 	// the linger as a longer interval, which would raise the median of a fleet of their kind.
 	isObeyed bool
@@ -61,28 +58,18 @@ type round struct {
 func (t *lingerTracker) step(r round) time.Duration {
 	scale := float64(t.level + minRound)
 	excess := min(float64(r.interval-t.level)/scale-toleratedExcess, maxExcess)
-	calmBefore := t.calmFor.Seconds() / calmS
+	t.calmFor += r.length
 	if r.isObeyed && excess > 0 {
 		t.calmFor = 0
-		t.fullest = 0
-	} else {
-		t.calmFor += r.length
-		t.fullest = max(t.fullest, r.latelyFull)
 	}
 	var rise float64
 	if t.calmFor == 0 && r.full > leastFull {
-		// A long round has begun with a silence or a stall, and counts for no more than two others.
-		rise = risePerS * excess * min(r.length, 2*(t.level+minRound)).Seconds()
+		// A long round may be that of a stall, so most of it does not count.
+		rise = risePerS * excess * min(r.length, 2*(t.level+minRound)+r.interval/8).Seconds()
 	}
 	calm := t.calmFor.Seconds() / calmS
-	sink := sinkPerS * (1 + calm*calm) * r.length.Seconds()
+	sink := sinkPerS * (1 + calm*calm*calm*calm) * r.length.Seconds()
 	t.level += time.Duration(scale * max(rise-sink, -1))
-	if int(calm) > int(calmBefore) {
-		// If even the bursts have left room, a flood has ended. An uneven fleet's messages go with
-		// about the square root of the linger, which says how much of that is still needed.
-		t.level = time.Duration(float64(t.level) * t.fullest * t.fullest)
-		t.fullest = 0
-	}
 	t.level = min(max(t.level, 0), fastlane.MaxInterval)
 	if t.level < minRound/2 {
 		return 0 // It would save few messages, and cost each gateway a timer for every batch.

@@ -61,7 +61,7 @@ func TestLingeringShortensTheLongestWaits(t *testing.T) {
 			}
 		}, 0.85},
 		{"in a flood", func(f *fleet) { withFlood(f, 3*s, 6*s) }, 0.95},
-		{"a second after a flood", func(f *fleet) { withFlood(f, s, 3*s) }, 0.85},
+		{"1.5 s after a flood", func(f *fleet) { withFlood(f, s, 3*s) }, 0.85},
 		{"with a tenth of older gateways", func(f *fleet) {
 			f.lingeringTenths = min(f.lingeringTenths, 9)
 		}, 0.8},
@@ -92,6 +92,20 @@ func TestLingeringShortensTheLongestWaits(t *testing.T) {
 				t.Error("the median has risen")
 			}
 		})
+	}
+}
+
+func TestAFloodsLingerIsSoonDropped(t *testing.T) {
+	t.Parallel()
+	const s = time.Second
+	f := burstyFleet()
+	withFlood(f, s, 2*s)
+	var before, after time.Duration
+	f.at(s, func() { before = f.pacer.lingerFor(&f.tenant) })
+	f.at(3*s+s/2, func() { after = f.pacer.lingerFor(&f.tenant) })
+	f.p99(0, 3*s+s/2)
+	if before == 0 || after > before+before/4 {
+		t.Errorf("the linger was %v, and is %v a second after a flood", before, after)
 	}
 }
 

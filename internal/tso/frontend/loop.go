@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/tso/cores"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
@@ -40,7 +39,6 @@ type loop struct {
 	frontend *Frontend
 	// number is the loop's place among the frontend's.
 	number int
-	thread cores.Thread
 	// onlyPolls marks the loop that a member keeps for other frontends' polls.
 	onlyPolls bool
 	// requestSocket is on the frontend's port, and takes batches and other frontends' polls.
@@ -88,12 +86,10 @@ type loop struct {
 // run makes passes until the inbox is closed. A pass waits, reads whatever is ready, starts the
 // polls that are due, and sends all that it has queued with one system call for each socket.
 func (l *loop) run() {
-	l.thread.Take()
 	pollsLoop := l.frontend.loops[len(l.frontend.loops)-1]
 	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, pollsLoop.requestSocket, l.inbox.wakeup)
 	for {
 		l.wait()
-		l.thread.Tend(l.waiter.WokeAt())
 		replies, requests, polls, events := l.waiter.Ready()
 		l.answered = 0
 		if polls {
@@ -161,8 +157,9 @@ func (l *loop) report(read int) {
 // and the pinned loops answer the polls.
 func (l *loop) wait() {
 	fe := l.frontend
-	isPinned := l.thread.IsPinned()
-	isBesidePinned := !isPinned && fe.loops[0].thread.IsPinned()
+	pinned := int(fe.pinnedLoops.Load())
+	isPinned := l.number < pinned
+	isBesidePinned := !isPinned && pinned > 0
 	l.waiter.Watch(!(l.onlyPolls && isBesidePinned), isPinned && fe.config.Member != nil)
 	switch {
 	case l.deferrals.waiting > 0:

@@ -148,8 +148,7 @@ func (p *pacer) collect(now time.Duration, own *reports) {
 	full := float64(p.reports.count()) / length.Seconds() / max(p.peakPerS, 1)
 	interval := p.control(delay, full)
 	linger := p.tracker.step(round{
-		length: length, interval: interval, isObeyed: p.reports.mostlyLinger(),
-		full: full, latelyFull: p.perS / max(p.peakPerS, 1),
+		length: length, interval: interval, full: full, isObeyed: p.reports.mostlyLinger(),
 	})
 	p.linger.Store(int64(linger))
 	p.interval.Store(int64(max(interval, linger)))
@@ -272,7 +271,7 @@ func (p *pacer) control(delay time.Duration, full float64) time.Duration {
 		p.calm = 0
 	}
 	// Half the interval brings at most twice the messages, so an overshoot can be undone at once.
-	if p.calm > 0 && interval > leastPause && full < 0.5 {
+	if p.calm > 1 && interval > leastPause && full < 0.5 {
 		interval /= 2
 	} else if p.calm > calmRounds {
 		interval -= interval / calmPart

@@ -367,3 +367,13 @@ func TestAShortBurstIsPacedBeforeItIsOver(t *testing.T) {
 		t.Error("the interval rises too slowly")
 	}
 }
+
+func TestAnOvershootIsUndoneQuickly(t *testing.T) {
+	f := busyFleet()
+	const overshootAt = 200 * time.Millisecond
+	f.at(overshootAt, func() { f.pacer.interval.Store(int64(80 * time.Millisecond)) })
+	rounds := float64(f.p99(overshootAt+400*time.Millisecond, time.Second)) / float64(simulatedRound)
+	if rounds > 2 {
+		t.Errorf("the p99 is still %.1f rounds: the interval takes too long to come down", rounds)
+	}
+}

@@ -17,12 +17,18 @@ func isBusy(frontend fastlane.Frontend) bool {
 	return frontend.Messages > least || (frontend.Interval() > 0 && frontend.Messages > least/4)
 }
 
-func (fe *Frontend) newSharer() *cores.Sharer {
-	var threads []*cores.Thread
+// startLoops gives each loop a thread of its own, and returns what will find cores for those.
+func (fe *Frontend) startLoops() *cores.Sharer {
+	var threads []int
+	taken := make(chan int)
 	for _, l := range fe.loops {
-		threads = append(threads, &l.thread)
+		fe.running.Go(func() {
+			taken <- udp.TakeThread()
+			l.run()
+		})
+		threads = append(threads, <-taken)
 	}
-	return cores.NewSharer(threads, loopCount, processors, fe.wakeLoops)
+	return cores.NewSharer(threads, loopCount, processors)
 }
 
 // reviewLoops takes the frontend's next announcement, and sets its Loops.
@@ -32,6 +38,13 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 	fe.nearPeak.Store(isBusy(*self) || isPolledByBusy)
 	loops, arePinned := sharer.Review(fe.nearPeak.Load())
 	self.Loops = uint8(loops)
+	var pinned int32
+	if arePinned {
+		pinned = int32(loops)
+	}
+	if fe.pinnedLoops.Swap(pinned) != pinned {
+		fe.wakeLoops()
+	}
 	fe.steering.Limit(loops)
 	work := float64(self.Messages) * fe.cost.PerMessage().Seconds()
 	fe.steering.Review(work, arePinned || isBusy(*self))

@@ -26,9 +26,7 @@ func (fe *Frontend) pollGap() time.Duration {
 
 // retryGap is the same for retries. Each brings a detour, and so polls among the members too, just
 // when they may need their links for an election. It costs them about three times as many packets.
-func (fe *Frontend) retryGap() time.Duration {
-	return max(4*time.Duration(fe.relayPollGap.Load()), policy.MinRetry)
-}
+func (fe *Frontend) retryGap() time.Duration { return max(4*fe.pollGap(), policy.MinRetry) }
 
 // relayPollGap is for a relay that uses so many loops. All relays that have gateways share one poll
 // in each pollCost.

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/cores"
 )
 
 const (
@@ -230,12 +231,11 @@ func (fe *Frontend) Leader() string {
 
 // announce runs every announceEvery. It measures the frontend's load, adjusts the steering and the
 // identities' shares to it, tells the members, and keeps a link from each loop to each member.
-func (fe *Frontend) announce(ctx context.Context) {
+func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 	ticker := time.NewTicker(announceEvery)
 	defer ticker.Stop()
 	var meter meter
 	var fleet gateway.FleetPeak
-	sharer := fe.newSharer()
 	defer sharer.Review(false)
 	for turn := 0; ; turn++ {
 		now := fe.config.Machine.Now()
