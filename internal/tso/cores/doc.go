@@ -17,11 +17,12 @@
 // keeps all its other threads on the cores that no loop has. Frontends on one machine divide the
 // cores through names in the kernel (names.go). All of that is undone when the peak is over.
 //
-// A [Sharer] makes the decisions, and gives way in two cases:
+// A [Sharer] makes the decisions, and gives way in three cases:
 //
 //   - The spare cores are short. The frontend that uses them most gives up a loop, and its core. If
 //     they are full although it is down to half of its loops, it stops pinning for a while.
 //   - Pinned loops still wait, so their cores are shared with a stranger. It stops likewise.
+//   - The leader changes. The election, and then the new leader, need every core that they can get.
 //
 // journal/own-cores.md has the measurements.
 package cores

@@ -131,6 +131,12 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	return loops, false
 }
 
+// MakeRoom gives the other threads every core at once, and for a rest.
+func (s *Sharer) MakeRoom() {
+	s.resting = max(s.resting, firstRest)
+	s.arrange(false)
+}
+
 // share takes a seat, and returns this frontend's part of all the cores but one.
 func (s *Sharer) share() int {
 	for number := 0; s.seat == nil && number < maxSeats; number++ {

@@ -210,6 +210,17 @@ func TestStarvedThreadsGetMoreCores(t *testing.T) {
 	m.expect(t, "in a storm", 0, 3, 3)
 }
 
+func TestAnElectionHasEveryCore(t *testing.T) {
+	m := newMachine(1, 10, 4)
+	m.review(4)
+	m.processes[0].sharer.MakeRoom()
+	m.expect(t, "at once", 0)
+	m.review(firstRest - 1)
+	m.expect(t, "while the new leader starts", 0)
+	m.review(1)
+	m.expect(t, "afterwards", 4)
+}
+
 func TestLoopsLeaveCoresThatAStrangerUses(t *testing.T) {
 	m := newMachine(1, 10, 4)
 	p := m.processes[0]

@@ -58,6 +58,9 @@ type loop struct {
 	reports    reports
 	reportedAt time.Duration
 	pauses     pauseWatch
+	outbox     outbox
+	// lastPass is how long the pass before this one took.
+	lastPass time.Duration
 	// answered counts the datagrams that the present pass has sent to gateways.
 	answered int
 	// warmed is written by warmSessions, and never read.
@@ -84,7 +87,7 @@ type loop struct {
 }
 
 // run makes passes until the inbox is closed. A pass waits, reads whatever is ready, starts the
-// polls that are due, and sends all that it has queued with one system call for each socket.
+// polls that are due, and then sends a burst of answers while those polls are under way.
 func (l *loop) run() {
 	pollsLoop := l.frontend.loops[len(l.frontend.loops)-1]
 	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, pollsLoop.requestSocket, l.inbox.wakeup)
@@ -101,16 +104,8 @@ func (l *loop) run() {
 			l.readReplies()
 		}
 		read := 0
-		if requests {
-			read = l.readRequests(l)
-		}
-		read += l.readXDP()
-		if requests || read > 0 {
-			l.noteRead(read)
-		}
-		read += l.stealWork(read)
-		if l.deferrals.waiting > 0 {
-			l.serveDeferred(read)
+		if !l.outbox.isBehind() {
+			read = l.readAll(requests)
 		}
 		if events && !l.readInbox() {
 			l.queue.Expire(1<<62, l.refuse)
@@ -128,6 +123,7 @@ func (l *loop) run() {
 		l.pollForTerms()
 		l.tickChecks()
 		l.pollSocket.Flush()
+		l.sendAnswers()
 		l.requestSocket.Flush()
 		if replies || polls || read > 0 {
 			l.waiter.Worked()
@@ -136,14 +132,32 @@ func (l *loop) run() {
 	}
 }
 
+// readAll takes a burst from each place where requests wait, and returns how many it has read.
+func (l *loop) readAll(isSocketReady bool) (read int) {
+	l.progress.Looked(l.waiter.WokeAt())
+	if isSocketReady {
+		read = l.readRequests(l)
+	}
+	read += l.readXDP()
+	if isSocketReady || read > 0 {
+		l.noteRead(read)
+	}
+	read += l.stealWork(read)
+	if l.deferrals.waiting > 0 {
+		l.serveDeferred(read)
+	}
+	return read
+}
+
 // report tells the frontend what a pass cost, and what delays the gateways have had.
 func (l *loop) report(read int) {
 	if l.onlyPolls {
 		return
 	}
-	l.frontend.cost.NotePass(udp.Elapsed()-l.waiter.WokeAt(), read+l.answered)
+	l.lastPass = udp.Elapsed() - l.waiter.WokeAt()
+	l.frontend.cost.NotePass(l.lastPass, read+l.answered)
 	// A round from which the requests are hidden would pass for a calm one.
-	isBlind := l.pauses.isHiding && read > 0
+	isBlind := l.pauses.isHiding && read+l.answered > 0
 	if l.now-l.reportedAt > minRound/2 && !isBlind {
 		l.frontend.pacer.collect(l.now, &l.reports)
 		l.reportedAt = l.now
@@ -162,7 +176,7 @@ func (l *loop) wait() {
 	isBesidePinned := !isPinned && pinned > 0
 	l.waiter.Watch(!(l.onlyPolls && isBesidePinned), isPinned && fe.config.Member != nil)
 	switch {
-	case l.deferrals.waiting > 0:
+	case l.deferrals.waiting > 0 || l.outbox.waiting() > 0:
 		l.waiter.Spin()
 	case l.waiter.MaySpin() && fe.nearPeak.Load() && !isBesidePinned:
 		l.waiter.Spin()
@@ -171,7 +185,6 @@ func (l *loop) wait() {
 		wakeAt, limited := l.wakeAt()
 		l.waiter.Sleep(wakeAt-l.now, limited, l.xdpQueues())
 	}
-	l.progress.Looked(l.waiter.WokeAt())
 }
 
 // wakeAt is when the loop has something to do even if nothing arrives. limited is false if there is
@@ -259,6 +272,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 	}
 	l.warmSessions(n)
 	isAfterPause := l.pauses.sawPause(l.now, inSocket)
+	queued := inSocket + l.frontend.pacer.unseenDelay(l.lastPass)
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
 		isStale := f.Kind == fastlane.Ask && inSocket > staleAfter
@@ -299,7 +313,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 		who.paced = request.Paced
 		m := message{who, f.Kind, request.Count, request.Claims}
 		if f.Kind == fastlane.Ask && !isAfterPause {
-			l.frontend.pacer.note(&l.reports, s.tenant, request.Delay, inSocket)
+			l.frontend.pacer.note(&l.reports, s.tenant, request.Delay, queued)
 			l.reports.noteLingering(s.tenant, s.WantsLingering)
 		}
 		kept := l.triage(&m)
@@ -421,7 +435,11 @@ func (l *loop) answer(who *requester, last timestamp.Timestamp) {
 		who.waiter.Answer(last, l.grant.Fence, nil)
 		return
 	}
-	l.answerGateway(who, last, nil)
+	if who.from.Family == 0 {
+		l.answerGateway(who, last, nil)
+		return
+	}
+	l.outbox.add(who, last)
 }
 
 // answerGateway answers by the way that the request came: as a datagram, or over the connection.

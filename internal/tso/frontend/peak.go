@@ -3,7 +3,9 @@ package frontend
 // This file fits a frontend's loops to its load, and to the cores that it can have.
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/tso/cores"
@@ -38,14 +40,33 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 	fe.nearPeak.Store(isBusy(*self) || isPolledByBusy)
 	loops, arePinned := sharer.Review(fe.nearPeak.Load())
 	self.Loops = uint8(loops)
-	var pinned int32
 	if arePinned {
-		pinned = int32(loops)
-	}
-	if fe.pinnedLoops.Swap(pinned) != pinned {
-		fe.wakeLoops()
+		fe.setPinned(loops)
+	} else {
+		fe.setPinned(0)
 	}
 	fe.steering.Limit(loops)
 	work := float64(self.Messages) * fe.cost.PerMessage().Seconds()
 	fe.steering.Review(work, arePinned || isBusy(*self))
+}
+
+func (fe *Frontend) setPinned(loops int) {
+	if fe.pinnedLoops.Swap(int32(loops)) != int32(loops) {
+		fe.wakeLoops()
+	}
+}
+
+// awaitReview returns false once ctx has ended. Meanwhile it makes room for any change of leader.
+func (fe *Frontend) awaitReview(ctx context.Context, sharer *cores.Sharer, due *time.Ticker) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-due.C:
+			return true
+		case <-fe.leaseMoves:
+			sharer.MakeRoom()
+			fe.setPinned(0)
+		}
+	}
 }

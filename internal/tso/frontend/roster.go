@@ -264,10 +264,8 @@ func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 			l.relink(ctx, members)
 			l.checkLinks(turn, self)
 		}
-		select {
-		case <-ctx.Done():
+		if !fe.awaitReview(ctx, sharer, ticker) {
 			return
-		case <-ticker.C:
 		}
 	}
 }

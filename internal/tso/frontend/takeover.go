@@ -52,6 +52,10 @@ func (fe *Frontend) LeaseMoved() {
 	for _, l := range fe.loops {
 		l.inbox.post(event{onlyWakes: true})
 	}
+	select {
+	case fe.leaseMoves <- struct{}{}:
+	default: // It has been told already.
+	}
 	polls := fe.kept.take()
 	if _, grants := fe.config.Member.ServingState().Grants(); grants && len(polls) > 0 {
 		go fe.answerAgain(polls)
