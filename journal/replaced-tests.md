@@ -1567,6 +1567,12 @@ These changes were not named above:
 - Hand-made storage nodes in `safety` and `check` send a heartbeat first, or their false reports would go unread.
 - Five tests lost `knownbug.Expect` with their bugs. The two in `safety` also gained cases.
 
+## Cores of their own
+
+- `TestFrontendsGiveUpLoopsOnlyWhileTheyShareCores` and its mutant went with the rule that read the roster. The tests of package `cores` demand the same of the new rule: an even division, none among
+  frontends that are kept apart, and that no liar or squatter takes more than half of the loops.
+- `TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer` and `TestAFrontendSaysItIsOverloadedOnlyWhileThatLasts` gained cases.
+
 ## Vouching and foundings
 
 - `TestANodeWhoseDataMayBeAheadIsTurnedAway` splits the first range before it reports another, and `TestWhatVettingHasFoundOutlastsAFailoverAndARestore` really gives its empty node a range.

@@ -33,8 +33,8 @@
 //     queue. Package udp has the system calls. Requests that come over TCP, from stock PD clients
 //     or from this process reach a loop through its inbox (inbox.go).
 //  3. The loop makes the quorum check (poll.go). In a member it also answers the polls of others.
-//  4. The loop splits the grant and answers. Under TLS, a relay adds a proof (prove.go). A pool of
-//     goroutines writes the answers of stock clients (writers.go).
+//  4. The loop splits the grant and answers (outbox.go). Under TLS, a relay adds a proof
+//     (prove.go). A pool of goroutines writes the answers of stock clients (writers.go).
 //
 // # Beside that path
 //

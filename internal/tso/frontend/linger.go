@@ -77,9 +77,9 @@ func (t *lingerTracker) step(r round) time.Duration {
 	return t.level
 }
 
-// unseenDelay takes the length of a loop's pass. A request waits for about that long, for itself and
-// for its grant to be read, even while no queue stands in the socket. Passes grow as a loop nears
-// its capacity, so counting them leaves it some room. That is only worth a linger, and not a pause.
+// unseenDelay takes the length of a loop's pass. A request waits about that long for itself and
+// its grant to be read, even while no queue stands in the socket. Passes grow as a loop nears its
+// capacity, so counting them leaves it some room. That is only worth a linger, and not a pause.
 func (p *pacer) unseenDelay(pass time.Duration) time.Duration {
 	if p.linger.Load() == 0 {
 		return 0

@@ -372,7 +372,8 @@ func TestAnOvershootIsUndoneQuickly(t *testing.T) {
 	f := busyFleet()
 	const overshootAt = 200 * time.Millisecond
 	f.at(overshootAt, func() { f.pacer.interval.Store(int64(80 * time.Millisecond)) })
-	rounds := float64(f.p99(overshootAt+400*time.Millisecond, time.Second)) / float64(simulatedRound)
+	p99 := f.p99(overshootAt+400*time.Millisecond, time.Second)
+	rounds := float64(p99) / float64(simulatedRound)
 	if rounds > 2 {
 		t.Errorf("the p99 is still %.1f rounds: the interval takes too long to come down", rounds)
 	}
