@@ -53,6 +53,9 @@ func TestALoopIsMovedAwayFromTheOtherThreads(t *testing.T) {
 }
 
 func TestTheKernelSaysWhatTheLoopsHaveUsed(t *testing.T) {
+	if _, err := os.Stat("/proc/self/schedstat"); err != nil {
+		t.Skip("this kernel keeps no such times")
+	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	h := linux{threads: []int{unix.Gettid()}}

@@ -23,7 +23,7 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 		},
 		"TestNothingIsPinned": {
 			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
-			Says: "with stock clients",
+			Says: "with busier threads",
 		},
 	} {
 		t.Run(test, func(t *testing.T) {

@@ -115,7 +115,7 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	} else {
 		s.lent = min(int(u.othersRan/(1-calmIdle)), loops-fewest)
 	}
-	// Stock clients' requests cost the other threads far more than the loops.
+	// Threads that have more to do than the loops would not fit on the spare cores.
 	isForLoops := s.resting == 0 && (s.spare != nil || u.loopsRan > u.othersRan)
 	wantsPins := len(s.pinned) > 0 || u.loopsWaited > pinAtWait*float64(loops)
 	if isForLoops && wantsPins && loops <= share {

@@ -161,7 +161,7 @@ func TestCoresGoToALateFrontendAndAreFreedAfterThePeak(t *testing.T) {
 func TestNothingIsPinnedWithoutNeed(t *testing.T) {
 	for when, change := range map[string]func(*fakeProcess){
 		"with cores to spare": func(p *fakeProcess) { p.usage.loopsWaited = 0 },
-		"with stock clients":  func(p *fakeProcess) { p.usage.othersRan = 3 },
+		"with busier threads": func(p *fakeProcess) { p.usage.othersRan = 3 },
 		"under a quota":       func(p *fakeProcess) { p.sharer.quota = 9 },
 		"with no known cores": func(p *fakeProcess) { p.sharer.host = &fakeProcess{} },
 	} {

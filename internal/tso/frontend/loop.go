@@ -359,6 +359,7 @@ func (l *loop) serve(m *message) {
 
 func (l *loop) readInbox() (open bool) {
 	events, closed := l.inbox.take()
+	l.counters.fromInbox.Add(int64(len(events)))
 	l.now = l.frontend.config.Machine.Now()
 	for i := range events {
 		if in := &events[i]; in.link != nil {

@@ -38,6 +38,9 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 	self.Loops = uint8(fe.steering.Limited())
 	isPolledByBusy := fe.config.Member != nil && slices.ContainsFunc(fe.roster.listed(), isBusy)
 	fe.nearPeak.Store(isBusy(*self) || isPolledByBusy)
+	if fe.isBusyWithConnections() {
+		sharer.MakeRoom()
+	}
 	loops, arePinned := sharer.Review(fe.nearPeak.Load())
 	self.Loops = uint8(loops)
 	if arePinned {
@@ -48,6 +51,17 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 	fe.steering.Limit(loops)
 	work := float64(self.Messages) * fe.cost.PerMessage().Seconds()
 	fe.steering.Review(work, arePinned || isBusy(*self))
+}
+
+// isBusyWithConnections says that since the last call, many requests have come from stock clients
+// or over TCP. Each costs the other threads about four times what a datagram costs a loop, so those
+// must not be confined.
+func (fe *Frontend) isBusyWithConnections() bool {
+	var events int64
+	for _, l := range fe.loops {
+		events += l.counters.fromInbox.Swap(0)
+	}
+	return float64(events)/announceEvery.Seconds() > udp.BusyMessagesPerS/4
 }
 
 func (fe *Frontend) setPinned(loops int) {

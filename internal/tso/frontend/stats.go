@@ -13,6 +13,8 @@ import (
 // counters are a loop's totals. They are updated once for a batch, not for each request.
 type counters struct {
 	answers, timestamps, refused, throughXDP atomic.Uint64
+	// fromInbox counts the events that the loop has taken since the last announcement.
+	fromInbox atomic.Int64
 	// polled says that the loop has polled since the last announcement.
 	polled atomic.Bool
 	// worstWait is the longest that a request has waited since the last announcement, in
