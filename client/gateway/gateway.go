@@ -149,6 +149,10 @@ func (g *Gateway[T]) timeout(now time.Duration) time.Duration {
 	// A frontend holds a batch for seconds, and answers it as soon as an outage ends. So rarer
 	// retries cost a large fleet little.
 	timeout = max(timeout, min(waited/4, g.Fleet().TurnGap()/2, maxFleetRetryGap))
+	// The retry that doubts the path is due when a queue no longer explains the wait.
+	if g.retries >= 2 && waited < g.hedger.patience {
+		timeout = min(timeout, max(g.hedger.patience-waited, minRetryGap))
+	}
 	s := &g.choice.roster.shield
 	if s.isUp() {
 		return min(timeout, max(s.probeDueAt(g.waitingSince())-now, time.Millisecond))

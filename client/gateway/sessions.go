@@ -157,7 +157,12 @@ func (g *Gateway[T]) IsStalled() bool { return g.choice.sessions.stalled }
 // Replaced comes before Up. If a session was up already, the new one has taken its place, and what
 // was sent on the old one will not be answered.
 func (g *Gateway[T]) Replaced(f *Frontend) {
-	if isUp(f) && (f == g.choice.current || g.retries > 0) {
+	c := &g.choice
+	if isUp(f) && g.retries > 0 {
+		// The others may have lost their sessions too, so the retry goes to the new one.
+		c.standbys = slices.Insert(c.standbys, c.triedStandbys, f)
+	}
+	if isUp(f) && (f == c.current || g.retries > 0) {
 		g.queue.Restart()
 	}
 }

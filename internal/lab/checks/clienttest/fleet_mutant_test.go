@@ -63,6 +63,19 @@ func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
 	}
 }
 
+func TestWhatSlowsTheLeavingOfAFlowIsCaught(t *testing.T) {
+	mutant.EachCaught(t, "client/gateway", map[string]mutant.Mutant{
+		"TestAPacedGatewayDoubts": {
+			File: "gateway.go", Old: "waited < g.hedger.patience", New: "false",
+			Says: "doubted after",
+		},
+		"TestARetryGoesToTheSession": {
+			File: "sessions.go", Old: "isUp(f) && g.retries > 0", New: "false",
+			Says: "the retry has gone",
+		},
+	})
+}
+
 func TestFaultsInTheBudgetOfHedgesAreCaught(t *testing.T) {
 	caught := func(run, says, old, edited string) {
 		mutant.Caught(t, clientModule, run, says,
