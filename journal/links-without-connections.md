@@ -31,6 +31,22 @@ These waits are from scenes in simulated time, with a middlebox before each of t
 | The gateway was cut off for a minute; from when it is not | 67 to 112 | not run |
 | A start while UDP is silently blocked | 767 | not run |
 
+On real processes, the runs were of `bench failover --gateways 600 --rate 60000 --relays 0 --tls`, on 12 cores of a crowded machine. Its frontends paced, and a paced gateway doubts its path only after 120 ms.
+The first three rows are of the last change here, and the others are of the one before. No answer was wrong.
+
+| `--kinds` | longest wait in each run, ms |
+|---|---|
+| `gateway-flows-forgotten` | 317, 313, 327 |
+| `gateway-ports-rebound`; we suspect the lab, which changes the two directions one after the other | 259, 250, 198 |
+| `udp-blocked`; a large fleet spreads its connections | 865, 1,156, 1,246 |
+| `datagram-flows-forgotten`, between the servers too | 630, 666 |
+| `flows-forgotten`, TCP and UDP, between the servers too; routes waited for 243 and 1,509 ms | 557, 604 |
+| `one-bad-path`, of four | 72, 38 |
+
+So the target of 0.3 s holds for a gateway that is not paced, and is just missed for one that is.
+
+In one run without TLS, 30,000 real gateways ran on that machine, with 120 KB and one descriptor each. They need more than Linux's usual 28,232 ephemeral ports. Their generator then lagged by 5 s when a member restarted, and they were back after 4.7 s.
+
 ## Choices
 
 **A new port for one link, and not for the socket.** Disconnecting a UDP socket gives it another port and keeps its descriptor, so an event loop need not know. But a session belongs to its address, so that would
@@ -66,6 +82,9 @@ in case its UDP was blocked. The commit "fastlane: do not take an overload for b
 
 **A replaced connection was ended at the new one's Welcome.** The gateway then moved to a standby that was forgotten too, and waited 415 ms. The old one now serves until the new one has been admitted.
 
+**The retry after a replacement went to the next standby,** whose flow was forgotten too, so a gateway mended all three links before it was served. That took 0.5 to 0.6 s on real processes, and the scenes, which do not pace, had missed it.
+Our first guess was the longer waits above, and taking those out gained nothing. A log of each late batch showed the cause. Doubting a paced path at 120 ms, and not at the next doubled retry, gained about 0.1 s by itself, and the right standby 0.15 s more.
+
 **Probes pass where large datagrams do not.** A lookup was then repeated as a datagram for ever. Our first fix connected at the third retry, and still left waits of 22 s, because each retry waits for the budget of hedges.
 The second retry now connects, and the longest wait in that independent script was 158 ms. A session that gets no roster for 30 s gives way to a connection for 4 minutes.
 
@@ -74,4 +93,5 @@ The second retry now connects, and the longest wait in that independent script w
 - On a path that loses 30% of datagrams each way but no TCP, a timestamp took up to 1.1 s, where a copy over the connection had kept it to 0.3 s. Some probes are answered, so the link does not connect.
 - An idle standby that is killed is found out by its next use or CheckIn, or from another frontend's roster. If it restarts before then, its first use costs one more round trip.
 - Without TLS, a new gateway needs 0.7 s to start against servers of 0.2.0, which ignore its Opens.
+- A relay that answers probes late on purpose can make its gateways wait 2 s before they mend a flow. Their hedges are not delayed.
 - The client has grown. The turns to connect and the gate of a session have gone, but everything that a connection did is still needed for 0.2.0, and for blocked UDP.
