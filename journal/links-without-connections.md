@@ -92,6 +92,9 @@ The second retry now connects, and the longest wait in that independent script w
 
 - On a path that loses 30% of datagrams each way but no TCP, a timestamp took up to 1.1 s, where a copy over the connection had kept it to 0.3 s. Some probes are answered, so the link does not connect.
 - An idle standby that is killed is found out by its next use or CheckIn, or from another frontend's roster. If it restarts before then, its first use costs one more round trip.
-- Without TLS, a new gateway needs 0.7 s to start against servers of 0.2.0, which ignore its Opens.
+- In the same benchmark, a killed leader cost 18 to 37 ms, against 23 to 45 for 0.2.0. But **a killed follower cost 78 to 89 ms, against 14 to 43,** in four faults each. Much else differs between those builds,
+  and the machine was too crowded to find the cause. A log showed links going down within 2 ms of an Ask. It also showed hedges that went to the dead standby, after which the next retry took 30 ms.
+  Repeating a hedge at once when it bounces was not tried.
+- Without TLS, a new gateway starts against servers of 0.2.0 as slowly as without UDP, since they ignore its Opens.
 - A relay that answers probes late on purpose can make its gateways wait 2 s before they mend a flow. Their hedges are not delayed.
 - The client has grown. The turns to connect and the gate of a session have gone, but everything that a connection did is still needed for 0.2.0, and for blocked UDP.
