@@ -131,6 +131,8 @@ hint as Gone. A dead machine is left by hedges, as it is today.
 
 ### First contact
 
+[First contact](first-contact.md) says what was built, and where it differs from this.
+
 A gateway without tickets makes one TLS connection, to any member or relay, and reads the roster. It
 then sends one **application**, as a call. That is a signed statement of its public key for proofs, a
 nonce, and the addresses of the frontends that it wants. The contact passes it to each of them.

@@ -47,5 +47,6 @@
 //
 // After the TLS handshake, a gateway sends "MRAP". A server of an earlier release refuses that in
 // HTTP. Each message is then the length of the rest (4), its kind (1), the number of the
-// application (4), the length of its text (2), that text, and a body. See [Kind].
+// application (4), the length of its text (2), that text, and a body. See [Kind], and package
+// contact for the contents.
 package admission

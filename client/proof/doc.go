@@ -57,7 +57,10 @@
 // Welcome's serial offers no proofs, and must not be used.
 //
 // The gateway's key pair is X25519. Its ID is the first 10 bytes of PBKDF2-HMAC-SHA256 of the
-// public key, with the salt "Meridian gateway ID" and 256 rounds. It asks each member for GET
+// public key, with the salt "Meridian gateway ID" and 256 rounds. Our client gets all members'
+// answers at once, in admissions (package contact), where "plain" takes the place of "sealed".
+//
+// The simpler way, and the only one in release 0.2.0, is to ask each member for GET
 // /revocations?recipient=HEX, with the public key. Adding &known=VERSION, from the last answer,
 // makes that a long poll. Unless the version is unchanged, the answer's "keys" has one or two
 // entries, with these fields:

@@ -29,6 +29,10 @@ func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
 		"fastlane.BusyAlert)", "fastlane.BusyAlert[:0])")
 	caught("TestAQueuedCaller", "had left was served", "handshake.go",
 		"if c.hasHungUp() {", "if false {")
+	caught("TestAnApplicantWaits", "passed the gate by", "handshake.go",
+		"if c.applicants != nil &&", "if false &&")
+	caught("TestAnApplicantWaits", "is not told", "applicants.go",
+		"if len(a.places) > 0 ||", "if false ||")
 	caught("TestAQueuedCaller", "wrong queue", "handshake.go",
 		"c.claim.isMember = slices.Contains(hints, memberHint)", "c.claim.isMember = false")
 }
