@@ -17,6 +17,10 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 			File: dir + "sharer.go", Old: "s.hunger >= fullReviews", New: "false",
 			Says: "in a storm",
 		},
+		"TestANeighboursCollections": {
+			File: dir + "sharer.go", Old: "max(s.calm-calmSetback, 0)", New: "0",
+			Says: "between collections",
+		},
 		"TestLoopsLeaveCores": {
 			File: dir + "sharer.go", Old: "max(2*s.lastRest, firstRest)", New: "firstRest",
 			Says: "beside a stranger",

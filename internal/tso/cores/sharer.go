@@ -20,8 +20,11 @@ const (
 	fullIdle    = 0.1
 	fullReviews = 4
 	// It takes a loop back after calmReviews in which the rest would have been idle for calmIdle.
+	// Any other review undoes only calmSetback of those. A leader of many storage nodes collects
+	// garbage every 3 to 5 s, so there are never that many in a row (journal/collections.md).
 	calmIdle    = 0.4
 	calmReviews = 20
+	calmSetback = 2
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
 	longestRest = 2400
@@ -175,9 +178,10 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 	} else {
 		s.hunger = 0
 	}
-	s.calm++
 	if idle-1 < calmIdle*(spare-1) {
-		s.calm = 0
+		s.calm = max(s.calm-calmSetback, 0)
+	} else {
+		s.calm++
 	}
 	switch {
 	case u.loopsWaited > crowdedWait*float64(len(s.pinned)) || s.hunger >= fullReviews:
@@ -187,6 +191,7 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 	case mayLend && s.hunger >= 1:
 		s.lent++
 		s.hunger = 0
+		s.calm = 0
 	case s.calm >= calmReviews && s.lent > 0:
 		s.lent--
 		s.calm = 0

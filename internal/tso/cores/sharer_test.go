@@ -210,6 +210,22 @@ func TestStarvedThreadsGetMoreCores(t *testing.T) {
 	m.expect(t, "in a storm", 0, 3, 3)
 }
 
+func TestANeighboursCollectionsDoNotKeepALoopLent(t *testing.T) {
+	m := newMachine(3, 10, 4)
+	follower := m.processes[1]
+	follower.usage.othersRan = 1 // So much do they burn among loops that are not pinned.
+	m.review(4)
+	m.expect(t, "at first", 3, 2, 3)
+	follower.usage.othersRan = 0.1
+	for range 4 {
+		follower.idle = 0.2
+		m.review(2)
+		follower.idle = 0.8
+		m.review(10)
+	}
+	m.expect(t, "between collections", 3, 3, 3)
+}
+
 func TestAnElectionHasEveryCore(t *testing.T) {
 	m := newMachine(1, 10, 4)
 	m.review(4)
