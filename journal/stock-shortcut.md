@@ -80,3 +80,32 @@ TLS, while the sockets stayed in Go's poller too. These are three alternating ru
 
 We had guessed that the saved wake-up and read would shorten each round. The waits only became more even, and the rounds grew longer. It was not profiled. The second
 epoll may be the cause, so a loop that owns the sockets, and writes the answers too, is still untried. The target of 22 ms is missed.
+
+## Off peak, and without zones
+
+With 25 stock clients at 15,000 a second, the median was 0.8 to 2.2 ms, against 0.5 to 0.7 that had been measured on PD. These are single runs of 3 s under TLS, on a quiet EPYC VM of 32 cores. PD was not run beside them.
+
+| | median, ms | p99, ms | p99.9, ms |
+|---|---|---|---|
+| 0.2.0 | 0.88 | 7.7 | 9.8 |
+| Before these changes | 0.80 | 1.8 | 6.9 |
+| No turnstiles | 1.02 | 2.5 | 3.8 |
+| The loop writes the answers while at most 16 requests are out | 0.66 | 1.8 | 8.1 |
+| That, and no turnstiles | 0.68 | 1.7 | 5.9 |
+| That, and turnstiles without lulls | 0.63 | 1.6 | 2.6 |
+| **That, and the read after a request skips the turnstile,** on another VM | 0.57 | 1.4 | 2.0 |
+
+A writer that the loop starts lies in the loop's own run queue, until another thread has woken and stolen it.
+
+| 2,500 stock clients at 1.5 million a second, 4 s each | median, ms | p99, ms | the members' cores |
+|---|---|---|---|
+| 0.2.0 | 18.7 | 52.7 | 9.3 |
+| **With both changes** | 15.5 | 55.8 | 9.8 |
+| The same, with two writers at most | 23.4 | 50.4 | 8.8 |
+
+**The target of 30 ms is missed,** and the p99 is no better than it was. On a noisy host the members had used only 7.7 cores behind the turnstile, and 9.3 without. In a profile, writing the answers took 41% of their time,
+over two thirds of that in the kernel, and reading the requests 29%. Even rounds would give a p99 of 21 ms at this median, so the tail is what a further attempt should trace.
+
+With three sites 20 ms apart and no `--zone`, no client was ever [brought to its own site](zones.md#three-sites-20-ms-apart). A frontend without a zone is now a site of its own, and a host tries four others at most.
+The p99 of 90 clients fell from 82.9 to 42.5 ms, in each of three periods. The cost is that a host which is over 3 ms from every frontend now tries them too, and each move may fail one request.
+In the leader's site PD is still faster, since it makes no quorum check.
