@@ -1622,4 +1622,5 @@ A model that wrote none of them read "Old members' disks", "Vouching and foundin
 ## A leader whose file is old
 
 `TestAFileThatIsOldOrDamagedGivesNoOlderRoute` became `TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot` and `TestAFileThatIsDamagedGivesNoOlderRoute`, with the same
-assertions. Such a leader now hands over, so the first cuts it off while it checks that no route is given. Nobody else has checked this yet.
+assertions. Such a leader now hands over, so the first cuts it off while it checks that no route is given. The second counts the routes that are given out,
+and not those in the map of one member, which failed under the race detector when that had handed over. Nobody else has checked this yet.

@@ -1,3 +1,5 @@
+//lint:file-ignore SA1019 ScanRegions is deprecated, and older clients still call it.
+
 package placement_test
 
 import (
@@ -156,11 +158,13 @@ func TestAFileThatIsDamagedGivesNoOlderRoute(t *testing.T) {
 	want(t, "a route from the sound part of a file", b.promptly(""), "100/5")
 	finish()
 	want(t, "that route afterwards", b.route("").RegionEpoch.Version, 5)
+	// By now b may have handed over to a member whose file is sound.
 	labtest.Await(t, func() error {
-		if b.leader().RangeCount() != hugeMap+1 {
-			return io.ErrUnexpectedEOF
+		all, err := b.pd.ScanRegions(b.ctx, &pdpb.ScanRegionsRequest{Header: header()})
+		if err == nil && len(all.Regions) != hugeMap+1 {
+			err = fmt.Errorf("there are %d routes", len(all.Regions))
 		}
-		return nil
+		return err
 	})
 }
 
