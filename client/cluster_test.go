@@ -52,7 +52,7 @@ func TestARouterOutlivesSeedsOfAnEarlierBuild(t *testing.T) {
 		t.Fatalf("got the route %+v, and the error %v", route, err)
 	}
 	_, stranger := fakeMember(t, "8", "")
-	if _, _, err := r.ask(ctx, stranger, routeQuery{key: []byte("k")}); err == nil {
+	if _, _, err := r.ask(ctx, stranger, routeQuery{key: []byte("k")}, nil); err == nil {
 		t.Error("a route was taken from another cluster")
 	}
 }

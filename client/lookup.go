@@ -144,17 +144,60 @@ type lookupResult struct {
 	err          error
 }
 
-// fetch asks one address after another, without giving up on the earlier ones, and returns the
-// first route that comes. It moves on when a lookup fails, or when the hedge delay has passed and
-// the budget allows it.
+// fetch returns the route from whichever address gives it first. Nearly every lookup is answered
+// by its first copy, in a frame. So it waits for that alone, and sets up its hedges only later.
 func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 	if r.isClosed() {
 		return nil, ErrClosed
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	query.key = slices.Clone(query.key) // The losing lookups outlive this call.
 	order, hedgeDelay := r.lookupOrder.plan(r.addrs())
+	order = r.detours.addTo(order)
+	hedges := r.hedgeBudget.begin()
+	addr := order[0]
+	first := r.enqueue(addr, query)
+	if first == nil {
+		return r.hedge(ctx, query, nil, order, hedgeDelay, hedges)
+	}
+	r.lines.join(addr, nil) // A first copy always has room.
+	wait := hedgeDelay
+	if addr == r.lookupOrder.namedLeader() {
+		wait = framePatience
+	}
+	late := time.NewTimer(wait)
+	defer late.Stop()
+	select {
+	case <-first.done:
+		if first.route != nil {
+			r.lines.leave(addr, true)
+			leader := r.lookupOrder.listedLeaderUnless(addr)
+			r.learn(lookupResult{addr: addr, leader: leader, took: time.Since(first.queuedAt)})
+			return first.route, nil
+		}
+	case <-late.C:
+	case <-r.closed:
+	case <-ctx.Done():
+	}
+	return r.hedge(ctx, query, first, order, hedgeDelay, hedges)
+}
+
+// learn takes the answer that has won a lookup.
+func (r *Router) learn(result lookupResult) {
+	r.lookupOrder.learn(result)
+	r.hedgeBudget.learn(result.took)
+	r.detours.learn(result.addr)
+	r.everAnswered.Store(true)
+}
+
+// hedge asks one address after another, without giving up on the earlier ones, and returns the
+// first route that comes. It moves on when a lookup fails, or when the hedge delay has passed and
+// the budget allows it. first is the copy that has gone to the first address, if one has.
+func (r *Router) hedge(
+	ctx context.Context, query routeQuery, first *wantedRoute,
+	order []string, hedgeDelay time.Duration, hedges *hedges,
+) (*Route, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	results := make(chan lookupResult)
 	pending := map[string]int{}
 	var pause time.Duration
@@ -167,7 +210,7 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 			return false
 		}
 		pending[addr]++
-		go r.lookUp(ctx, addr, query, results)
+		go r.lookUp(ctx, addr, query, nil, results)
 		return true
 	}
 	turn := 0
@@ -181,9 +224,13 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 		}
 		return false
 	}
-	hedges := r.hedgeBudget.begin()
 	// The first copy is no hedge, and neither is one that replaces a failed copy.
 	isHedge := false
+	searchForDetour := func() {
+		if detour, isDue := r.detours.search(); isDue {
+			send(detour)
+		}
+	}
 	sendDue := func() (wait time.Duration) {
 		if isHedge && r.mayBeQueued(pending, time.Since(sentAt)) {
 			return max(hedgeDelay, time.Since(sentAt)/4)
@@ -195,12 +242,22 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 			isHedge = sendNext()
 			sentAt = time.Now()
 		}
-		if detour, isDue := r.detours.search(); isDue {
-			send(detour)
-		}
+		searchForDetour()
 		return max(hedgeDelay, pause)
 	}
-	next := time.NewTimer(sendDue())
+	var wait time.Duration
+	if first == nil {
+		wait = sendDue()
+	} else {
+		pending[order[0]] = 1
+		turn = 1
+		isHedge = true
+		sentAt = first.queuedAt
+		go r.lookUp(ctx, order[0], query, first, results)
+		searchForDetour()
+		wait = hedgeDelay - time.Since(sentAt)
+	}
+	next := time.NewTimer(wait)
 	defer next.Stop()
 	for {
 		select {
@@ -208,10 +265,7 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 			next.Reset(sendDue())
 		case result := <-results:
 			if result.err == nil {
-				r.lookupOrder.learn(result)
-				r.hedgeBudget.learn(result.took)
-				r.detours.learn(result.addr)
-				r.everAnswered.Store(true)
+				r.learn(result)
 				return result.route, nil
 			}
 			err := mismatches.note(result.addr, result.err)
@@ -271,13 +325,17 @@ func (r *Router) mayBeQueued(pending map[string]int, waited time.Duration) bool 
 // answers at an address that a member has left may be anything.
 func (r *Router) hasWorked() bool { return r.everAnswered.Load() || len(*r.members.Load()) > 0 }
 
-// lookUp makes one of fetch's lookups, and reports its result.
+// lookUp makes one of hedge's lookups, and reports its result. begun is as for ask.
 func (r *Router) lookUp(
-	ctx context.Context, addr string, query routeQuery, results chan<- lookupResult,
+	ctx context.Context, addr string, query routeQuery, begun *wantedRoute,
+	results chan<- lookupResult,
 ) {
 	began := time.Now()
+	if begun != nil {
+		began = begun.queuedAt
+	}
 	result := lookupResult{addr: addr}
-	result.route, result.leader, result.err = r.ask(ctx, addr, query)
+	result.route, result.leader, result.err = r.ask(ctx, addr, query, begun)
 	r.lines.leave(addr, result.err == nil)
 	result.took = time.Since(began)
 	isRelayed := result.err == nil && result.route.relayed

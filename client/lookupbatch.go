@@ -64,6 +64,7 @@ type routeQuery struct {
 
 type wantedRoute struct {
 	routeQuery
+	queuedAt time.Time
 	// The lock of lookupBatches guards these. frame is nil until the key has been sent.
 	hasLeft bool
 	frame   *lookupFrame
@@ -101,20 +102,29 @@ func (b *lookupBatches) session(addr string) lookupSession {
 	return b.sessionWith(addr)
 }
 
-// askInBatch returns neither a route nor an error if the key must be asked for with a call.
-func (r *Router) askInBatch(ctx context.Context, addr string, query routeQuery) (*Route, error) {
+// enqueue has a key sent in a frame. It returns nil if the key must be asked for with a call.
+func (r *Router) enqueue(addr string, query routeQuery) *wantedRoute {
 	b := &r.batches
 	session := b.session(addr)
 	if session == nil || len(query.key) > maxBatchedKeyBytes {
-		return nil, nil
+		return nil
 	}
-	w := &wantedRoute{routeQuery: query, done: make(chan struct{})}
+	w := &wantedRoute{routeQuery: query, queuedAt: time.Now(), done: make(chan struct{})}
 	b.mu.Lock()
 	others, isSending := b.waiting[session]
 	b.waiting[session] = append(others, w)
 	b.mu.Unlock()
 	if !isSending {
 		go r.sendBatches(session, false)
+	}
+	return w
+}
+
+// await takes what enqueue has returned. It returns neither a route nor an error if the key must be
+// asked for with a call.
+func (b *lookupBatches) await(ctx context.Context, w *wantedRoute) (*Route, error) {
+	if w == nil {
+		return nil, nil
 	}
 	select {
 	case <-w.done:

@@ -195,7 +195,7 @@ func TestABusyGatewayCatchesUpWithItsLookups(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 				defer cancel()
 				query := routeQuery{key: fmt.Append(nil, i)}
-				if _, err := r.askInBatch(ctx, r.seeds[0], query); err != nil {
+				if _, err := r.batches.await(ctx, r.enqueue(r.seeds[0], query)); err != nil {
 					late.Add(1)
 				}
 			})
