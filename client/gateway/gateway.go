@@ -83,6 +83,8 @@ type Gateway[T any] struct {
 	askedAt time.Duration
 	// triedConnection says that the current frontend has had the retry that also goes over TCP.
 	triedConnection bool
+	// substituted got the last first attempt in place of the current frontend, or is nil.
+	substituted *Frontend
 	// extraSentAt is when the last retry or race left.
 	extraSentAt time.Duration
 }
@@ -165,6 +167,7 @@ func (g *Gateway[T]) timeout(now time.Duration) time.Duration {
 func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 	g.askedAt = now
 	g.triedConnection = false
+	g.substituted = nil
 	if g.choice.current == nil {
 		return
 	}
@@ -179,6 +182,7 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 		return
 	}
 	if substitute := g.choice.substituteAt(now); substitute != nil {
+		g.substituted = substitute
 		g.send(now, substitute, b)
 		return
 	}
@@ -220,6 +224,12 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 		g.config.Network.SuspectLoss(standby, g.askedAt)
 	} else {
 		standby = g.choice.standby(b.Retries)
+	}
+	if b.Retries == 1 && g.substituted != nil {
+		g.substituted.noteLateAsSubstitute(now)
+		if standby == g.substituted {
+			standby = g.choice.standby(b.Retries + 1)
+		}
 	}
 	if standby == nil {
 		return

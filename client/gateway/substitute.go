@@ -27,6 +27,12 @@ func (d demand) recalledAt(now time.Duration) time.Duration {
 	return d.pause
 }
 
+// noteLateAsSubstitute counts silence as a long pause. A member that has just come back demands
+// none, since it answers nobody, and would otherwise stay everybody's substitute.
+func (f *Frontend) noteLateAsSubstitute(now time.Duration) {
+	f.demand = demand{now, max(f.demand.recalledAt(now), longPause)}
+}
+
 // obey takes the pause that a frontend demands after the batch that was sent at askedAt. It returns
 // the least time from that batch to the next, or false if that frontend does not set the pace.
 func (c *choice) obey(by *Frontend, askedAt, pause time.Duration) (time.Duration, bool) {

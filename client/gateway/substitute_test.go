@@ -69,3 +69,17 @@ func seemIdle(l *gateway.Listing) {
 	l.Cores = 255
 	l.Messages = 0
 }
+
+// A member that has just come back demands no pause, but cannot answer yet.
+func TestASilentSubstituteCostsOneHedge(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 0)
+	f.frontends[2].frozenUntil = time.Hour
+	f.warmUp(peakPerS)
+	for _, fe := range f.frontends[:2] {
+		fe.listing.Interval = 25 * ms
+	}
+	f.wantAtMost("the stall", f.run(500*ms).worst(), 45*ms)
+	asked := float64(f.run(time.Second).load["member2"]) / gateways
+	f.wantBetween("its messages from each gateway", asked, 0, 3)
+}

@@ -104,6 +104,9 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 	caught("TestAnElectionAtSaturation", "retries", "hedge.go", "isLazy && retries > 0", "false")
 	caught("TestEquallySaturated", "extra messages", "race.go",
 		"case c.isAsBusy(f):", "case false:")
+	caught("TestASilentSubstitute", "its messages", "gateway.go",
+		"g.substituted.noteLateAsSubstitute(now)", "")
+	caught("TestASilentSubstitute", "the stall", "gateway.go", "standby == g.substituted", "false")
 	caught("TestALateReader", "batches", "gateway.go", "now - outcome.Unread", "now")
 	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
 		"c.waits.recent <= interval && ", "")
