@@ -22,3 +22,33 @@ itself eight batches in flight.
 
 Besides, a request that joins a gathering batch no longer works out when that is due. And `recvmsg` brings the kernel's time of arrival, which the reported delay, the limit on batches in
 flight and the search for a faster frontend now use. Races and hedges keep the time of reading: lateness cancels out in a race, and should make a hedge lazier.
+
+## What it gained
+
+[This program](runs/client-cost/main.go.txt) runs ordinary clients in one process under TLS, and divides all its processor time by its messages. The members were made to demand a fixed linger.
+Both builds ran once, side by side, on an EPYC VM. Below saturation the figure includes the process's sleeps and its 4,000 ticks a second, which are the same for both.
+
+| µs for a message | before | after |
+|---|---|---|
+| 500 clients on one core, 200,000 requests a second, a linger of 4 ms | 28.6 | **15.8** |
+| The same: p99, in ms | 30.2 | 14.9 |
+| 30,000 requests a second | 33.1 | 30.9 |
+| 20,000 requests a second, and no linger | 31.2 | 33.6 |
+| One client with 50,000 blocking calls a second, in % of a core | 75 | 80 |
+
+**So the cost nearly halves where a process is saturated, and elsewhere it does not fall.** In a profile of a flood, `sendto` and `recvmsg` were nearly half of the loops' time.
+
+| `bench all --ranges 200000 --client meridian`, with even shares too; ms | before | after | after, once a backlog lets other goroutines run |
+|---|---|---|---|
+| median | 8.5, 9.5 | 3.5, 3.6 | 3.0 |
+| p99 | 35.6, 37.6 | 18.7, 15.8 | 11.5 |
+| thousands of messages a second | 372, 356 | 495, 465 | 504 |
+| a flood: p99 | 71 | 52 | 84 |
+| the same: thousands of messages a second | 322 | 584 | 566 |
+
+The first two columns have two periods of one run each. The last is from a later build and another VM, and traced its slow lookups.
+
+## Wrong guesses
+
+- **"A timer's goroutine takes its turn like any other."** It runs next, so a loop that always had something due kept the run queue waiting for 30 ms and more. It now yields after a long turn.
+- **"With the connections gone, lookups are a small part."** In a flood they are still a fifth of the workers' time, at about 120 µs each.

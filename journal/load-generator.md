@@ -60,6 +60,18 @@ measurement of it gave 29 to 39 ms. Windows with a p99 near 100 or above held [a
 - **A p99 of 5 ms at the target** needs an own lag under 1 ms. Nearly all of today's 2.5 ms is answers that lie unread, so the client must become cheaper, or send less.
 - **A worker's collections** stop its gateways. They now come only when its heap of 1 GiB is full, and no longer every two minutes. The worst seconds' longest own lag shows such a stop.
 
+## The second round
+
+In a flood, a profile gave the generator's own part of a request about 0.45 µs, and the client's 0.3. It now draws a gateway from an alias table, reads the clock once for eight requests, and
+writes the shared highest timestamp once for a batch. The check loses nothing by the last, since a wrong answer inside a batch is a duplicate. Its epoll set and heap [moved into the client](client-cost.md),
+and an ordinary client's lag is now taken from the kernel's stamps. We did not time these changes by themselves.
+
+In a fleet's start, handshakes ran in a row. Ending the worker's sleep with a deadline did not stop that, since the worker was by then in the run queue, behind them. A goroutine that a timer wakes
+now drives the loop. With 2,000 gateways on five cores, the own lag fell from 1,155 ms to 408 with the deadline, and to 291.
+
+**The goal of 1 ms is missed.** At the target's load with 200,000 ranges the own lag is 2.2 to 5.4 ms, nearly all of it answers that lie unread in bursts. In a flood it is 33 to 52 ms.
+The 70 s of set-up are not the generator's: in a profile the leader absorbed reports on one goroutine, and the made-up nodes used one core.
+
 ## Wrong guesses
 
 - **We took the first lag at the target for saturated workers.** It was 5.3 ms in the first half minute, and 10 to 12 ms afterwards. By then the lookups' garbage had used up the memory

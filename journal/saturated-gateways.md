@@ -27,3 +27,32 @@ These were judged by reasoning.
 - **No copy before 250 ms,** as in [the trial](runs/peak-with-lingering.md). With doubling gaps, blocked datagrams would then cost 300 ms, and a queue of 300 ms would still draw copies.
 - **Patience by the size of the fleet.** A large fleet off peak has little to fear from copies, and would pay for blocked datagrams all day.
 - **Sparing the leader only in small fleets.** That keeps the machinery, for a gain that nobody has measured.
+
+## What each change gained
+
+These are single runs of `meridian-lab bench all --ranges 200000` on an EPYC VM of 32 cores under TLS, with tickets, and a quiet host. No answer was wrong. Times are in ms.
+
+| the first three rules | without | with |
+|---|---|---|
+| p99 with no fault | 16.5 | 15.7, 13.8 |
+| Stall for a frozen leader | **462,** 91 | 65, 83 |
+| Stall for a killed leader | 56, 80 | 83, 85 |
+| Longest wait when the leader came back | 260, 45, 92, 56 | 78, 160, 118, 94 |
+| Stall with all datagrams blocked, for 2,500 even gateways at 1.5 million a second | 2,261 | 2,537 |
+
+The one spell came without the rules. **The usual stall is no shorter with them, and misses 60 ms.** Tickets had by then taken the connections away, so a doubt costs a Ping and not a copy, and blocked
+datagrams cost seconds of handshakes either way. The longer waits at the leader's return led to [a bug](bugs/silent-substitute.md), which the rarer retries had made dearer.
+
+Evening out to 5% was simulated only. In an uneven crowd of 2,500 gateways, the members' intervals ended within 2 to 3 ms of each other, against 5, and the worst second's p99 fell from 1.72 rounds to 1.57.
+
+## Lookups through a failover
+
+A trace of each lookup that took over 250 ms showed two causes. A Router tried the listed leader once a second, frozen or not, until the next roster. And it hedged that try only after three times
+the last answer's wait, which the failover itself had made long. A leader that has lost a lookup is now asked again only once a roster names it, and a wait is forgotten after three times its length.
+
+The longest lookup through four failovers was then 190 to 283 ms. We have no run of the same build without the change. In a run with ordinary clients, just after a flood, one still took 811 ms.
+
+## Wrong guesses
+
+- **"The first three rules are harmless where they do not help."** A simulated crowd's p99 rose past its limit, probably because fewer races left the members uneven. Even shares and the 5% mended that.
+- **"Retries in an election make the stall."** Without them it was the same.

@@ -580,6 +580,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [relay-metrics](relay-metrics.md): a relay could switch off the leader's metrics.
 - [relay-redirect](relay-redirect.md): a relay's redirect passed for a member's answer.
 - [relay-writes-into-status](relay-writes-into-status.md): a relay could clear the operator's screen, and write its own lines into `status`.
+- [silent-substitute](silent-substitute.md): at the peak, a member that had just come back took every gateway's batches before it could answer.
 - [split-flood](split-flood.md): a false leader filled a node's memory with splits.
 - [squatted-roster](squatted-roster.md): a thief kept an honest relay's entry in the roster.
 - [state-bloat](state-bloat.md): one store certificate swelled the members' state until a reboot stopped timestamps.
