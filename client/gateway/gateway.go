@@ -226,7 +226,7 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 		standby = g.choice.standby(b.Retries)
 	}
 	if b.Retries == 1 && g.substituted != nil {
-		g.substituted.noteLateAsSubstitute(now)
+		g.choice.noteLateSubstitute(now, g.substituted)
 		if standby == g.substituted {
 			standby = g.choice.standby(b.Retries + 1)
 		}

@@ -27,10 +27,13 @@ func (d demand) recalledAt(now time.Duration) time.Duration {
 	return d.pause
 }
 
-// noteLateAsSubstitute counts silence as a long pause. A member that has just come back demands
-// none, since it answers nobody, and would otherwise stay everybody's substitute.
-func (f *Frontend) noteLateAsSubstitute(now time.Duration) {
-	f.demand = demand{now, max(f.demand.recalledAt(now), longPause)}
+// noteLateSubstitute counts silence as a long pause. A member that has just come back demands none,
+// since it answers nobody, and would otherwise stay everybody's substitute. But lateness says
+// nothing of one frontend while the current one has a queue too.
+func (c *choice) noteLateSubstitute(now time.Duration, f *Frontend) {
+	if c.current != nil && c.waits.recent <= c.current.pauses.last {
+		f.demand = demand{now, max(f.demand.recalledAt(now), longPause)}
+	}
 }
 
 // obey takes the pause that a frontend demands after the batch that was sent at askedAt. It returns

@@ -74,8 +74,8 @@ func seemIdle(l *gateway.Listing) {
 func TestASilentSubstituteCostsOneHedge(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 0)
-	f.frontends[2].frozenUntil = time.Hour
 	f.warmUp(peakPerS)
+	f.frontends[2].frozenUntil = time.Hour
 	for _, fe := range f.frontends[:2] {
 		fe.listing.Interval = 25 * ms
 	}

@@ -105,7 +105,7 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 	caught("TestEquallySaturated", "extra messages", "race.go",
 		"case c.isAsBusy(f):", "case false:")
 	caught("TestASilentSubstitute", "its messages", "gateway.go",
-		"g.substituted.noteLateAsSubstitute(now)", "")
+		"g.choice.noteLateSubstitute(now, g.substituted)", "")
 	caught("TestASilentSubstitute", "the stall", "gateway.go", "standby == g.substituted", "false")
 	caught("TestALateReader", "batches", "gateway.go", "now - outcome.Unread", "now")
 	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
