@@ -1600,6 +1600,7 @@ These changes were not named above:
 - `TestRostersWithoutZonesMoveNobody` caught its mutant only because gateways left a spared leader. One zone now announces three times its load, and the others are as near.
 - `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` reached the relay for the same reason. It now takes new gateways until one has drawn the relay.
 - `TestRoutesThatLieBehindAnAnswerAreRead` tested when an edge-triggered reader goes on. Reading is now level-triggered, and `TestADatagramThatLiesBehindAnotherIsRead` has the mutant.
+- `TestAnElectionAtSaturationDrawsOneRetryFromEachGateway` and its mutant went with [their rule](saturated-gateways.md#the-options-that-lost).
 - `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap.
 
 ## Data that the clock has passed

@@ -1,7 +1,7 @@
 # Gateways at saturated frontends
 
-**Summary.** A gateway's remedies for one sick frontend did harm when all were merely full. While frontends pace, a gateway now doubts its path only after 120 ms, retries once in an
-election, and seldom races an equal. The leader takes its share from the start, and saturated frontends are evened out to 5%.
+**Summary.** A gateway's remedies for one sick frontend did harm when all were merely full. While frontends pace, a gateway now doubts its path only after 120 ms,
+and seldom races an equal. The leader takes its share from the start, and saturated frontends are evened out to 5%.
 
 ## The problem
 
@@ -13,7 +13,7 @@ sends with a linger. Races added 4 to 7% to the messages. And the leader began w
 | rule | why |
 |---|---|
 | A retry is no sign of a broken path until 120 ms after a paced answer, or twice the last round trip. | The first covers a pause of all members. The second keeps a standing queue of any length from drawing copies. |
-| While paced, the second retry waits for 30 ms, and later gaps double. | After one hedge a live frontend has the batch, unless two have failed, and it answers when the election ends. |
+| **Removed again:** while paced, the second retry waits for 30 ms, and later gaps double. | After one hedge a live frontend has the batch, unless two have failed, and it answers when the election ends. |
 | A standby that paces about as much is raced every 6 s, if pacing explains the gateway's waits. | Stopping altogether would never find that it has become calmer. A slow frontend is still left within 3 s. |
 | The leader is spared only where relays suffice. | This removed the overflow, its threshold and its slow return. |
 | Gateways move once two frontends' pressures differ by 5%, and not 20%. | The longest linger sets the fleet's p99, and members stayed at 4.5, 6.1 and 8 ms. |
@@ -22,7 +22,10 @@ The core decides all this, and tells its owner by passing `Retries` as zero. So 
 
 ## The options that lost
 
-These were judged by reasoning.
+- **One retry in an election.** It is in 9ca06121, and "gateway: retry as often at saturation as before" removes it. It shortened no stall (below). Under heavy jitter it raised a simulated crowd's p99 from
+  between 1.34 and 1.49 rounds to as much as 1.9.
+
+The others were judged by reasoning.
 
 - **No copy before 250 ms,** as in [the trial](runs/peak-with-lingering.md). With doubling gaps, blocked datagrams would then cost 300 ms, and a queue of 300 ms would still draw copies.
 - **Patience by the size of the fleet.** A large fleet off peak has little to fear from copies, and would pay for blocked datagrams all day.
@@ -44,6 +47,9 @@ The one spell came without the rules. **The usual stall is no shorter with them,
 datagrams cost seconds of handshakes either way. The longer waits at the leader's return led to [a bug](bugs/silent-substitute.md), which the rarer retries had made dearer.
 
 Evening out to 5% was simulated only. In an uneven crowd of 2,500 gateways, the members' intervals ended within 2 to 3 ms of each other, against 5, and the worst second's p99 fell from 1.72 rounds to 1.57.
+
+**That crowd takes 6 to 10 s to settle, and its test allows 8.** Any change of a gateway's rules moves the time by chance. Several variants of these rules failed it, among them one with neither the rarer
+retries nor the rarer races. The pacer swings between 0 and 40 ms meanwhile, which we have not explained.
 
 ## Lookups through a failover
 

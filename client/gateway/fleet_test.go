@@ -92,6 +92,8 @@ type client struct {
 	wakeAt time.Duration
 	// called are the frontends that it has ever connected to.
 	called []*gateway.Frontend
+	// awaited got its last message, unless an answer has come since.
+	awaited *gateway.Frontend
 	// waiting holds the times of the requests that have no answer yet.
 	waiting []time.Duration
 }
@@ -105,6 +107,8 @@ type period struct {
 	dials, messages, byMember int
 	// doubts counts what would have a real client suspect its path, and make copies over TCP.
 	doubts int
+	// repeats counts the messages that followed an unanswered one to the same frontend.
+	repeats int
 }
 
 // newFleet has three members, of which the first leads. Everything is spread over three zones,
@@ -278,6 +282,10 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 	session := to.Session
 	f.period.messages++
 	f.period.load[to.Addr]++
+	if to == c.awaited {
+		f.period.repeats++
+	}
+	c.awaited = to
 	if q.Retries > 0 {
 		f.period.doubts++
 	}
@@ -316,6 +324,7 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 
 func (c *client) receive(from *gateway.Frontend, answer gateway.Answer) {
 	f := c.fleet
+	c.awaited = nil
 	outcome := c.core.Answer(f.now, from, answer, func(made *time.Duration, _ timestamp.Timestamp) {
 		f.period.waits = append(f.period.waits, f.now-*made)
 		f.period.served[from.Addr]++

@@ -144,17 +144,11 @@ func (h *hedger) timeout(
 	if h.delay != 0 {
 		timeout = min(max(h.delay, recent+recent/4), max(maxHedgeDelay, 2*recent))
 	}
-	isLazy := now < h.pacedUntil && now >= h.lossyUntil
-	if isLazy {
+	if now < h.pacedUntil && now >= h.lossyUntil {
 		timeout = max(timeout, lazyHedgeDelay, 2*recent)
 	}
 	if retries > 0 {
 		timeout = max(timeout/2, minRetryGap, waited/3)
-	}
-	if isLazy && retries > 0 {
-		// Two frontends have the batch, and a live one answers it as soon as an election ends. More
-		// copies would all be answered then too, while everybody waits.
-		timeout = max(timeout, batch.ElectionTime, waited)
 	}
 	if waited > doubleAfter {
 		timeout = max(timeout, waited)

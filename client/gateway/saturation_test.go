@@ -42,15 +42,6 @@ func TestALastingSilenceOfSaturatedFrontendsIsDoubtedSoon(t *testing.T) {
 	f.wantBetween("doubts for each gateway", float64(doubts)/float64(len(f.gateways)), 1.9, 3)
 }
 
-func TestAnElectionAtSaturationDrawsOneRetryFromEachGateway(t *testing.T) {
-	f := newSaturatedFleet(t)
-	f.leaderlessUntil = f.now + 35*ms
-	during := f.run(40 * ms)
-	f.wantAtMost("the stall", during.worst(), 42*ms)
-	retries := float64(during.extras) / float64(len(f.gateways))
-	f.wantBetween("retries for each gateway", retries, 0, 1.1)
-}
-
 func TestEquallySaturatedFrontendsAreSeldomRaced(t *testing.T) {
 	f := newSaturatedFleet(t)
 	p := f.run(12 * time.Second)

@@ -79,7 +79,9 @@ func TestASilentSubstituteCostsOneHedge(t *testing.T) {
 	for _, fe := range f.frontends[:2] {
 		fe.listing.Interval = 25 * ms
 	}
-	f.wantAtMost("the stall", f.run(500*ms).worst(), 45*ms)
+	p := f.run(500 * ms)
+	f.wantAtMost("the stall", p.worst(), 30*ms)
+	f.wantBetween("the number of repeats", float64(p.repeats), 0, 0)
 	asked := float64(f.run(time.Second).load["member2"]) / gateways
 	f.wantBetween("its messages from each gateway", asked, 0, 3)
 }

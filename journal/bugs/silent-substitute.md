@@ -8,8 +8,8 @@ and answer of the batches that took over 55 ms. Many had gone to the returning m
 **Cause.** Two members that carry the whole peak demand pauses of over 20 ms, so gateways send their batches to [a substitute](pausing-relay.md). They chose the member that demanded no pause,
 which was the one that answered nobody. The hedge then went to the best standby, which was that member again. Nothing counted against it, so the next batch did the same.
 
-**Fix.** A substitute whose batch is hedged counts as having demanded 20 ms, and the hedge goes elsewhere. The first holds only while the current frontend is prompt. Without that
-condition, a simulated crowd whose members all had queues took 3 s longer to settle, and failed its test.
+**Fix.** A substitute whose batch is hedged counts as having demanded 20 ms, and the hedge goes elsewhere. The first holds only while the current frontend is prompt, since lateness
+says nothing of one member where all have queues.
 
 **Cost.** After one lost packet, a gateway at a relay that demands long pauses sends a batch only every 20 ms, until the substitute answers again.
 

@@ -101,12 +101,11 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 	caught("TestAPauseOfSaturated", "doubts", "hedge.go",
 		"max(h.patience, pacedPatience)", "h.patience")
 	caught("TestAStandingQueue", "doubts", "hedge.go", "min(2*roundTrip, maxFleetRetryGap)", "0")
-	caught("TestAnElectionAtSaturation", "retries", "hedge.go", "isLazy && retries > 0", "false")
 	caught("TestEquallySaturated", "extra messages", "race.go",
 		"case c.isAsBusy(f):", "case false:")
 	caught("TestASilentSubstitute", "its messages", "gateway.go",
 		"g.choice.noteLateSubstitute(now, g.substituted)", "")
-	caught("TestASilentSubstitute", "the stall", "gateway.go", "standby == g.substituted", "false")
+	caught("TestASilentSubstitute", "repeats", "gateway.go", "standby == g.substituted", "false")
 	caught("TestALateReader", "batches", "gateway.go", "now - outcome.Unread", "now")
 	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
 		"c.waits.recent <= interval && ", "")
