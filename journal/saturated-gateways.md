@@ -23,7 +23,7 @@ The core decides all this, and tells its owner by passing `Retries` as zero. So 
 ## The options that lost
 
 - **One retry in an election.** It is in 9ca06121, and "gateway: retry as often at saturation as before" removes it. It shortened no stall (below). Under heavy jitter it raised a simulated crowd's p99 from
-  between 1.34 and 1.49 rounds to as much as 1.9.
+  between 1.34 and 1.49 rounds to as much as 1.9, in one seed, which may have been chance.
 
 The others were judged by reasoning.
 
@@ -46,10 +46,23 @@ These are single runs of `meridian-lab bench all --ranges 200000` on an EPYC VM 
 The one spell came without the rules. **The usual stall is no shorter with them, and misses 60 ms.** Tickets had by then taken the connections away, so a doubt costs a Ping and not a copy, and blocked
 datagrams cost seconds of handshakes either way. The longer waits at the leader's return led to [a bug](bugs/silent-substitute.md), which the rarer retries had made dearer.
 
-Evening out to 5% was simulated only. In an uneven crowd of 2,500 gateways, the members' intervals ended within 2 to 3 ms of each other, against 5, and the worst second's p99 fell from 1.72 rounds to 1.57.
+Evening out to 5% was simulated only. In an uneven crowd of 2,500 gateways, the members' intervals ended within 1 to 3 ms of each other, against about 4.
 
-**That crowd takes 6 to 10 s to settle, and its test allows 8.** Any change of a gateway's rules moves the time by chance. Several variants of these rules failed it, among them one with neither the rarer
-retries nor the rarer races. The pacer swings between 0 and 40 ms meanwhile, which we have not explained.
+## A crowd that settled by chance
+
+That crowd took 6 to over 10 s to settle, while its members' intervals swung between 0 and 40 ms. Its test allows 8 s, so each change of a rule passed or failed it by chance, and three of four seeds failed.
+A session's first round trips had met the queue, and each that set the minimum was reported as no delay at all. The pacer takes a standard deviation off the mean, so those zeros hid the others' reports.
+Such a round trip is now not reported.
+
+| remedy, on three seeds | seconds until the p99 stayed under 1.7 rounds |
+|---|---|
+| None | over 11, 9, 9 |
+| No substitutes while the current frontend has a queue | over 11 in all |
+| Four misses before a failover, while it has one | 6, over 11, 9 |
+| The pacer takes off only three quarters of a deviation | 5, 7, 4 |
+| **A round trip that sets the minimum is not reported** | **1, 1, 2** |
+
+The last was tried with ties unreported too. Real sessions begin with their opening's round trip as a minimum, so they gain only where that met a queue.
 
 ## Lookups through a failover
 
@@ -60,5 +73,5 @@ The longest lookup through four failovers was then 190 to 283 ms. We have no run
 
 ## Wrong guesses
 
-- **"The first three rules are harmless where they do not help."** A simulated crowd's p99 rose past its limit, probably because fewer races left the members uneven. Even shares and the 5% mended that.
+- **"The first three rules are harmless where they do not help."** A simulated crowd's p99 rose past its limit. We then took even shares and the 5% for the cure, which was chance.
 - **"Retries in an election make the stall."** Without them it was the same.

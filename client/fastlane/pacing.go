@@ -178,9 +178,12 @@ func (p *Path) shortest() time.Duration {
 // that the answer demands.
 func (p *Path) Measure(now, took, interval time.Duration) {
 	p.latest = max(took, 1)
-	p.unreported = true
 	p.samples++
 	p.intervals += interval
+	// A round trip that sets the minimum may have met any queue. To report it as none would hide
+	// that queue from the pacer, just when many gateways are new to a frontend.
+	least := min(cmp.Or(p.least[0], p.least[1]), p.least[1])
+	p.unreported = least != 0 && p.latest >= least
 	if p.windowAt == 0 {
 		p.least[0] = p.latest
 		p.least[1] = cmp.Or(p.least[1], p.latest)
@@ -214,9 +217,9 @@ func (p *Path) Delay() time.Duration {
 	return max(p.latest-least-least/4, 0)
 }
 
-// Report returns Delay once for each measured round trip, and NoDelay otherwise. Retries have no
-// new measurement, and they are most of the messages just when the queue is longest. If they
-// repeated an old figure, they would outweigh the fresh ones.
+// Report returns Delay at most once for each measured round trip, and NoDelay otherwise. Retries
+// have no new measurement, and they are most of the messages just when the queue is longest. If
+// they repeated an old figure, they would outweigh the fresh ones.
 func (p *Path) Report() time.Duration {
 	if !p.unreported {
 		return NoDelay

@@ -35,6 +35,19 @@ func TestOnlyAPacedAskIsAnsweredWithAnInterval(t *testing.T) {
 	}
 }
 
+func TestARoundTripThatSetsTheMinimumReportsNoDelay(t *testing.T) {
+	const ms = time.Millisecond
+	var p Path
+	for i, c := range []struct{ took, want time.Duration }{
+		{40 * ms, NoDelay}, {8 * ms, NoDelay}, {8 * ms, 0}, {30 * ms, 20 * ms},
+	} {
+		p.Measure(time.Duration(i+1)*ms, c.took, 0)
+		if got := p.Report(); got != c.want {
+			t.Errorf("round trip %d reports %v, and not %v", i, got, c.want)
+		}
+	}
+}
+
 func TestAPathThatHasBecomeLongerSoonStopsLookingCongested(t *testing.T) {
 	var p Path
 	p.Measure(1, time.Millisecond, 0)

@@ -17,6 +17,8 @@ func TestRedialsThatFeedAStormAreCaught(t *testing.T) {
 		"handshakeTime = patience", "_ = patience")
 	caught("TestAGatewayKeepsItsPlace", "still awaited", "keeper.go",
 		"l.publish(nil, errLate)", "_ = errLate")
+	caught("TestARoundTripThatSets", "reports", "pacing.go",
+		"least != 0 && p.latest >= least", "least >= 0")
 	caught("TestRedialsSlowDown", "attempts", "redial.go", "r.wasted++", "r.wasted = 0")
 	caught("TestRedialsStayPrompt", "a dead frontend", "redial.go",
 		`failure.Op == "dial"`, "false")
