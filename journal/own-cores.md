@@ -1,12 +1,13 @@
 # Cores of their own, a closer linger, and no convoys
 
 **Summary.** At the peak, loops waited behind the process's other threads, and behind each other's large batches. Loops now get cores of their own, answer polls first, and send
-answers a burst at a time. The linger is found within a second and held above the knee.
+answers a burst at a time. The linger is found within a second. With a linger fixed by hand, the p99 is 5.2 ms at the target, and 6 to 7 beside placement. **With the real controller it is 10 to 25 ms beside placement,
+so the goal is missed:** the controller runs the members, and the generator, too close to their capacity.
 
 ## Conditions
 
 Runs are `meridian-lab bench all` under TLS, as root, on EPYC VMs of 32 cores. One cluster changed its switches every 3 s, and **each figure is one period of 2 s**. The VMs' speed drifts: a message cost 8 to 13 µs
-within one run, so only large or repeated differences mean anything. [The switches](runs/own-cores/trial.patch) fit the commit that added this file. No answer was wrong.
+within one run, so only large or repeated differences mean anything. [The switches](runs/own-cores/trial.patch) fit about the commit that added this file. No answer was wrong.
 
 "The target" is 10,000 uneven gateways at 2 million a second, with three members on 10 cores. "Placement" adds 200,000 ranges, 500 storage nodes and 10,000 lookups a second. "S" is 4,000 gateways at 800,000 a second on 4 cores.
 Where a linger is stated, it was fixed, and gateways were dealt evenly. A *stall* is 1.5 ms between two passes of a loop.
@@ -80,6 +81,52 @@ The pacer is shown the queue of a second pause that comes before the first's is 
 
 With cores of their own and the real controller, the p99 was still 11 to 16 ms, at a linger of 3 to 5. Nearly every stall was now a loop's own pass: a late quorum check makes a large batch, whose answers keep the loop from the others' polls.
 Under 5% of the requests had waited 1 ms in a socket, so the pacer saw little of it. A pass now sends one burst of answers (`outbox.go`), and while gateways linger, the length of a pass counts as a queue.
+
+| | p99, ms | passes of over 1.2 ms a second |
+|---|---|---|
+| S: all answers at once | 12.4, 18.4 | 34, 37 |
+| **S: a burst at a time** | 10.1, 9.9 | 2, 2 |
+| S: the same, not pinned | 43.3 | 0 |
+| With placement, on a host that withheld a core: all at once | 15.9, 21.8 | 91, 151 |
+| The same, a burst at a time | 27.5, 18.7, 22.5 | 69, 45, 14 |
+
+## How much room to leave
+
+A real burst that does not fit costs far more than a simulated one, and the VM's speed drifts. A cell is the p99, and then the members' longest linger, in ms. Rows whose host withheld over 0.3 cores are left out.
+
+| weight of a pass | 200,000 ranges | 4 million ranges | S | 2,500 even gateways |
+|---|---|---|---|---|
+| 0, before the outbox | 11.7 at 3.5, 10.9 at 3.3, 14.1 at 6.0 | | 10.1 at 4.6, 7.7 at 4.2 | 1.8 at 0.9 |
+| 1, before the outbox | 9.0 at 3.1 | | 9.0 at 6.3, 7.7 at 5.0 | 1.8 at 1.3 |
+| 1, on a slower VM | 23.9 at 5.2, 16.8 at 4.2 | 17.4 at 4.9, 18.3 at 5.0, 36.6 at 7.2, 22.5 at 8.4 | 10.1 at 7.0, 9.9 at 7.7 | 3.5 and 2.7 at 2.0 |
+| 2, likewise | 21.5 at 7.5 | 28.3 at 9.0, 27.4 at 9.5 | 26.6 at 7.5, 11.3 at 8.0 | 2.7 at 2.1 |
+| 4, likewise | **10.6 at 7.2, 10.3 at 6.8** | **15.7 at 10.1** | 15.0 at 8.8 | |
+
+A weight of 4 would hold a linger of 3 ms where 1 is enough. So the weight now rises from 1 at a linger of 1 ms to 4 at 7 ms. **That rule itself was not measured.** In the rows with short lingers and placement, the generator's own lag was 3 to 8 ms, against 0.3 to 0.6
+with a linger fixed at 5.5 ms. In the later rows at 4 million ranges, the followers had given up a loop each too.
+
+## Failures, floods and other layouts
+
+These are with a weight of 1, on the slower VM.
+
+| | result |
+|---|---|
+| A frozen leader, with placement: stall, ms | 78, 78. It was 79 and 76 while loops stayed pinned, and 67 with none pinned. |
+| A killed leader | 65, 76. It was 182 and 151 while loops stayed pinned, and 33 with none pinned. So pins are dropped when the lease moves. |
+| A flood of 6 million for 3 s, with placement | 611,000 messages a second against about 480,000 before. No request spent over 11 ms in a socket, or in a loop. The p99 was 144 ms, of which the generator's own lag was 128. |
+| Gateways of 0.2.0 in S: p99, ms | 18.9 and 24.1, against 18.2 on servers of 0.2.0, in one period of 4 s |
+| Twice S on 7 cores, with three relays: p99, ms | 15.4 and 25.2, with no loop pinned. **So relays on shared cores did not add in proportion.** |
+| Even gateways over veth, not pinned: sockets | A p99 of 3.9 ms, and 14.4 µs a message |
+| The same through AF_XDP | 3.0 ms, and 10.6 µs. That is a third more messages, so **AF_XDP stays.** |
+| The same two with pinning, where members cannot see each other's names | 5.0 and 4.7 ms; 3.6 and 2.8 ms. Some loops stayed pinned on shared cores, which cost up to a quarter. |
+
+With a fixed linger and no placement, one core served 1,000 gateways and 200,000 timestamps a second at a p99 of 5.2 ms. The real controller has not reached 5 ms at that load, and no lighter load was tried.
+
+## What to try next
+
+- Hold the rate of a burst at a share of the highest rate that was answered, instead of sinking until a burst no longer fits.
+- Notice strangers on pinned cores sooner: a wait of a fifth is too much to tolerate.
+- The other threads' 1.0 to 1.2 cores have no hot spot but waking threads. By the model, each core that they give back takes a fifth off the linger.
 
 ## Fewer polls, and no nap
 

@@ -9,8 +9,8 @@ import (
 const (
 	// maxSeats is the most frontends that count each other.
 	maxSeats = 16
-	// Loops are pinned once each has waited for pinAtWait of its time. A pinned loop waits for
-	// about a hundredth, and one beside a stranger for a third or more.
+	// Loops are pinned once each has waited for pinAtWait of its time. Pinned loops that wait
+	// for crowdedWait have strangers on their cores. Both were chosen, not measured.
 	pinAtWait   = 0.02
 	crowdedWait = 0.2
 	// The spare cores are short when each is idle for less than shortIdle, and full at fullIdle. A

@@ -40,6 +40,10 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			File: dir + "linger.go", Old: "calm*calm*calm*calm", New: "calm",
 			Says: "after a flood",
 		},
+		"TestTheLengthOfPasses": {
+			File: dir + "linger.go", Old: "maxWeight = 4", New: "maxWeight = 400",
+			Says: "long passes have turned",
+		},
 		"TestRelaysShareABudget": {
 			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",
 			Says: "a loop polled",

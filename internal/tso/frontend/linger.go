@@ -80,11 +80,17 @@ func (t *lingerTracker) step(r round) time.Duration {
 // unseenDelay takes the length of a loop's pass. A request waits about that long for itself and
 // its grant to be read, even while no queue stands in the socket. Passes grow as a loop nears its
 // capacity, so counting them leaves it some room. That is only worth a linger, and not a pause.
+//
+// The queue that the pacer aims for grows with the linger. Up to a point the weight of a pass does
+// too, so that the same room is left: a pass is then about a quarter as long as a full one.
 func (p *pacer) unseenDelay(pass time.Duration) time.Duration {
-	if p.linger.Load() == 0 {
+	const maxWeight = 4
+	linger := time.Duration(p.linger.Load())
+	if linger == 0 {
 		return 0
 	}
-	return min(pass, minRound/2)
+	weight := min(max(float64(minRound+linger)/float64(2*minRound), 1), maxWeight)
+	return time.Duration(weight * float64(min(pass, minRound/2)))
 }
 
 // noteLingering counts a message that note has been given, if its sender can linger.

@@ -109,6 +109,39 @@ func TestAFloodsLingerIsSoonDropped(t *testing.T) {
 	}
 }
 
+// Short passes must not keep a linger of any length in force, and long ones must raise it.
+func TestTheLengthOfPassesMovesALinger(t *testing.T) {
+	after := func(linger, pass time.Duration) time.Duration {
+		var p pacer
+		p.tracker.level = linger
+		p.linger.Store(int64(linger))
+		p.interval.Store(int64(linger))
+		from := new(tenant)
+		for now := time.Millisecond; now < 5*time.Second; now += time.Millisecond {
+			var own reports
+			for range 100 {
+				p.note(&own, from, 0, p.unseenDelay(pass))
+				own.noteLingering(from, true)
+			}
+			p.collect(now, &own)
+		}
+		return p.lingerFor(from)
+	}
+	const short = 50 * time.Microsecond
+	const long = 200 * time.Microsecond
+	for _, linger := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		if got := after(linger, short); got != 0 {
+			t.Errorf("short passes have turned a linger of %v into %v", linger, got)
+		}
+		if got := after(linger, long); got <= linger || got > 25*time.Millisecond {
+			t.Errorf("long passes have turned a linger of %v into %v", linger, got)
+		}
+	}
+	if got := after(0, long); got != 0 {
+		t.Errorf("long passes alone have started a linger of %v", got)
+	}
+}
+
 func TestAStallLeavesNoLongLingerBehind(t *testing.T) {
 	tracker := lingerTracker{level: 4 * time.Millisecond}
 	var linger time.Duration
