@@ -46,7 +46,7 @@ Go preempts a goroutine after 10 ms, and one that is locked to its thread can on
 | It raises the runtime's counter, from assembly | 5.25, 5.21 | 0, 1 | 36 |
 | **It is preempted** | 5.21 | 1 | not measured |
 
-The yield let the loop's thread run other goroutines, and 50 times a second the loop came back on another thread. "frontend: pin the loops at the peak, and hold a closer linger" has it, and the next commit removes it.
+The yield let the loop's thread run other goroutines, and 50 times a second the loop came back on another thread. b1d55c2a has it, and 3dbc6d79 removes it.
 With placement on two spare cores, the assembly gave 6.4 and 10.1 ms against 6.7, 7.2 and 14.3. That is too little for writing into the runtime at offsets that only one release of Go has.
 
 ## Who divides the cores
@@ -89,6 +89,20 @@ Under 5% of the requests had waited 1 ms in a socket, so the pacer saw little of
 | S: the same, not pinned | 43.3 | 0 |
 | With placement, on a host that withheld a core: all at once | 15.9, 21.8 | 91, 151 |
 | The same, a burst at a time | 27.5, 18.7, 22.5 | 69, 45, 14 |
+
+## The stages again
+
+These are 62,500 traced requests at the target with placement, in ms. Loops were pinned, there was no outbox yet, and the lingers were 2.8 to 3.9 ms. [The earlier table](where-the-time-goes.md#the-stages-of-a-request) had 4 million ranges.
+
+| stage | median | 90% | 99% | mean of the slowest 1% |
+|---|---|---|---|---|
+| In the gateway's batch | 1.57 | 3.92 | 6.40 | 7.41 |
+| To the frontend and back | 0.07 | 0.56 | 2.85 | 1.13 |
+| Held by the frontend | 0.12 | 0.41 | 4.16 | 1.63 |
+| **Unread at the gateway,** which is the generator's lag | 0.01 | 0.11 | **5.79** | **4.06** |
+| The whole wait | 2.21 | 4.74 | 11.7 | |
+
+All of the slowest 1% fell due in a burst, a third were retried, and 42% were at one of the generator's workers.
 
 ## How much room to leave
 
