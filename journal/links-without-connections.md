@@ -84,6 +84,7 @@ in case its UDP was blocked. The commit "fastlane: do not take an overload for b
 
 **The retry after a replacement went to the next standby,** whose flow was forgotten too, so a gateway mended all three links before it was served. That took 0.5 to 0.6 s on real processes, and the scenes, which do not pace, had missed it.
 Our first guess was the longer waits above, and taking those out gained nothing. A log of each late batch showed the cause. Doubting a paced path at 120 ms, and not at the next doubled retry, gained about 0.1 s by itself, and the right standby 0.15 s more.
+With the right standby alone, the waits were 358, 451 and 265 ms. The earlier retry is not free: in one run each, a simulated crowd that settled within 8 s without it did not with it. A probe on a timer of its own would add no Ask, and was not tried.
 
 **Probes pass where large datagrams do not.** A lookup was then repeated as a datagram for ever. Our first fix connected at the third retry, and still left waits of 22 s, because each retry waits for the budget of hedges.
 The second retry now connects, and the longest wait in that independent script was 158 ms. A session that gets no roster for 30 s gives way to a connection for 4 minutes.

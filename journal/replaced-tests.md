@@ -1584,7 +1584,11 @@ These changes were not named above:
 
 - `TestAFleetConnectsToAMemberAtAFixedRate` moved to package `fastlane`, and runs real links with the same limits. `TestNeitherASmallFleetNorARelayWaitsForATurn` and
   `TestOnlyALargeFleetBacksOffForSeconds` moved to package `gateway`. The last demanded a pause that doubles to 16 s, and now demands the spread of 8 s that has replaced it.
-- The mutants "a handshake needs no turn", "a fleet does not back off" and "a session serves before it is admitted" edit the new places of those safeguards.
+- The mutants "a handshake needs no turn", "a fleet does not back off" and "a session serves before it is admitted" edit the new places of those safeguards. Torture's gateway that never gives up on UDP needs a second edit, in the keeper.
+- `TestGatewaysAreServedThroughEveryFaultOfSingleFlows` is marked as needing idle cores. At the lowest priority under a load of 300, its gateways were served, but `status` rightly called the disks slow.
+- `TestBadFramesCostOnlyTheirOwnSession` took a Gone, which its own junk had drawn, for an answer. It now passes over a Gone for another session.
+- `TestAPolledClientReadsAndRetriesThroughAFrozenFrontend` demanded an order among three requests that wait together, which P1 does not promise, and failed on that once.
+  It now demands that they differ, and that each is above all that came before they were made. The failure did not recur with a log, so that cause is inferred: a timestamp below the batch's floor would have been 0.
 
 ## The heap
 

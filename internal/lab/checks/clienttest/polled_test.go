@@ -31,13 +31,17 @@ func TestAPolledClientReadsAndRetriesThroughAFrozenFrontend(t *testing.T) {
 			wait, isBusy = c.Poll()
 			time.Sleep(wait + 50*time.Microsecond)
 		}
+		// These requests have waited together, so they have no order among themselves.
+		floor := last
+		var got []client.Timestamp
 		for range cap(answers) {
 			select {
 			case ts := <-answers:
-				if ts <= last {
-					t.Fatalf("%d came after %d", ts, last)
+				if ts <= floor || slices.Contains(got, ts) {
+					t.Fatalf("%d came after %d, and beside %d", ts, floor, got)
 				}
-				last = ts
+				got = append(got, ts)
+				last = max(last, ts)
 			case <-ctx.Done():
 				t.Fatal("a request was never answered")
 			}

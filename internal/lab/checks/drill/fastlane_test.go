@@ -71,11 +71,14 @@ func (l *rawLane) answersUntil(t *testing.T, serial uint64) map[uint64]int {
 		l.send(askFor(next, 1))
 		l.socket.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 		for n, err := l.socket.Read(buffer); err == nil; n, err = l.socket.Read(buffer) {
-			if f, _ := fastlane.Parse(buffer[:n]); f.Serial >= serial {
-				return answers
-			} else {
-				answers[f.Serial]++
+			f, _ := fastlane.Parse(buffer[:n])
+			if f.Kind == fastlane.Gone && f.Session != l.ID {
+				continue // Junk can look like a request of an unknown session.
 			}
+			if f.Serial >= serial {
+				return answers
+			}
+			answers[f.Serial]++
 		}
 	}
 	t.Fatal("the session gets no answer")

@@ -52,6 +52,9 @@ func TestServersLeaveTheirStaleFlowsOfDatagrams(t *testing.T) {
 	})
 }
 
+// A starved cluster is not HEALTHY, whatever its flows do.
+//
+//suite:quiet
 func TestGatewaysAreServedThroughEveryFaultOfSingleFlows(t *testing.T) {
 	for name, strike := range map[string]func(site){
 		"connections forgotten": func(s site) { s.forget(unix.IPPROTO_TCP) },
