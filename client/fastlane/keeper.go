@@ -359,6 +359,10 @@ func (k *keeper) ticketedOpened(s *CallerSession, refusal error) {
 	if old != nil {
 		old.End()
 	}
+	// After a renewal, no call could use the old connection, and no other is made while it lasts.
+	if c := l.connected.Load(); c != nil && !c.Certificate().Equal(s.Certificate()) {
+		c.End()
+	}
 }
 
 // welcome takes a connection that has had its Welcome, and says whether that is still wanted.

@@ -539,6 +539,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [renewal-for-wrong-host-is-used](renewal-for-wrong-host-is-used.md): a server took a renewed certificate that was not for its own address.
 - [renewal-missed-by-handshake](renewal-missed-by-handshake.md): a connection just after a renewal could get the old certificate.
 - [renewal-not-yet-valid](renewal-not-yet-valid.md): a renewed certificate that was read before it was valid was never used.
+- [renewal-keeps-old-connection](renewal-keeps-old-connection.md): after the members' certificates were renewed, lookups that need a connection failed for up to 9 s.
 - [renewal-retrusts-retired-authority](renewal-retrusts-retired-authority.md): a plain renewal made servers trust a retired authority again.
 - [revoked-member-alone](revoked-member-alone.md): a process that hears no honest member believes a revoked one.
 - [revoked-member](revoked-member.md): a revoked member went on giving timestamps.

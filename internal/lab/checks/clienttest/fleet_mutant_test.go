@@ -47,6 +47,8 @@ func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
 		{"TestALinkIsDown", "ticketed.go", "s.endFor(errBounced)", "", "outlived its frontend"},
 		{"TestALinkFollows", "keeper.go", "k.dropTicketed(errNoTicketLeft)", "",
 			"without a ticket"},
+		{"TestALinkDropsThe", "keeper.go", "!c.Certificate().Equal(s.Certificate())", "false",
+			"end of the old connection"},
 		{"TestALinkServesNo", "keeper.go", "refusal != nil || !isNeeded", "!isNeeded",
 			"was refused"},
 		{"TestALinkBacksOff", "keeper.go", "now.Sub(k.tryAt) > longest", "true", "of 0 tries"},
