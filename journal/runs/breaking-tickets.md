@@ -57,6 +57,15 @@ The gateway's saved feed was only read.
 One process had 20 steady clients, of whose calls a third were cancelled. Beside them it opened and closed 1,254 more, from inside a Receiver or from outside, while two leaders were killed. Each of 60,039 Receivers was called exactly
 once, every answer was in order, and no descriptor or goroutine was left. Two Receivers that blocked, against their contract, raised the median wait of *other* clients from 1 ms to 17 ms.
 
+With 200 gateways in a generator of low priority on crowded cores, the p99 was 230 and 918 ms, against 22 and 152 ms with the generator of 34cd99f6. On cores with priority the two overlapped (10 and 30 ms, against 7 and 98 ms).
+That is two runs each, and shows only that a starved process deserves a closer look.
+
+## Pinned loops, at c546baaa
+
+Three members, three storage nodes and the generator shared four cores. The leader was killed and the next one frozen, at 300,000 timestamps a second. All of 9.6 million answers were right, but the generator
+was too slow to bring about a peak, and **no loop was seen pinned.** A build with far lower thresholds was run with the members on four cores and on two. One member was seen pinned once, on two cores, after a failover, and
+had all its cores again at the next look. No answer of 1.3 million was wrong. So pinning was hardly tried. CPU quotas and the collector's settings were only read.
+
 ## A second reading of 66875f0d
 
 Its mutant is caught. `TestStorms`, `TestRollStorms`, `TestRollStormsWithACopy`, `TestResumeStorms` and `TestReplacedMajorityStorms` passed from the seed 7,310,000 on. The mark that now stops routes already stopped
