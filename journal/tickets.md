@@ -5,6 +5,40 @@ Each gateway kept a TLS connection to every member, at 1.6 ms and 50 KiB each. T
 connections were settled first. This entry is about the frontend's side of them: what was built, where
 it left that design, and what it costs. Such a session takes 2.5 KB, and opens in about 25 µs.
 
+## What it gave
+
+These are three runs of 3a63c4d0 on a 32-core EPYC VM, under TLS and with 20,000 descriptors. No answer was wrong.
+**Only the number of gateways meets its target.** The figures of 0.2.0 are from earlier runs on other machines, and were
+not repeated in turn with these.
+
+T is `bench all --ranges 100000`, which has the target's gateways and rate but a fortieth of its ranges. G is `bench all
+--gateways 10000 --relays 4 --rate 20000 --burst 1 --ranges 0 --server-cores 4`, on 10 cores. L has `--light 100000` beside 100
+real gateways, on 12 cores. The two kinds of G and L ran at the same time, on cores and in network namespaces of their own. The
+host withheld up to 0.9 cores in the first two runs.
+
+| | 0.2.0 | run 1 | run 2 | run 3 | target |
+|---|---|---|---|---|---|
+| T, `fleet-start`: all served after, s | 13 | 10.7 | 9.9 | 9.4 | 3 |
+| Its connections for each gateway | | 1.8 | 1.8 | 1.7 | |
+| Its longest wait of a started gateway, ms | | 136 | 134 | 120 | |
+| G, `fleet-start`: gateways not started after 17 s | some after 90 s | 2,183 | 1,863 | 934 | none after 10 s |
+| Its connections for each gateway until then | 59 | 3.2 | 3.0 | 2.9 | 2 |
+| G with `--saved-state`: all served after, s | | 3.9 | 3.7 | 3.2 | 2 |
+| T, `member-restart`: nine in ten are back after, s | 9.7 | 1.6 | 1.8 | 1.2 | 1 |
+| G, the same | | 2.7 | 3.2 | 1.4 | 1 |
+| T, `majority-off`: the usual p99 is back after, s | 7 to 20 | over 11 | 8.6 | over 11 | 2 |
+| L: all 100,000 are served after, s | cannot attach | 11.4 | 7.8 | 6.9 | |
+| L: a member grows by, MiB | | 327 | 333 | 328 | |
+| L: the real gateways' p99 meanwhile, ms (1.0 to 1.2 before) | | 8.6 | 6.8 | 7.6 | unchanged |
+
+- **Without saved state, first contact is the limit,** and not the opening of sessions. The start no longer feeds itself.
+- **`majority-off` says little about the members.** Twenty million requests fall due in the outage, and the generator's own lag was
+  5 s while it made them. It needs a generator that drops what has waited for seconds.
+- In the runs with saved state and in L, the generator's own lag was about as long as the waits, or longer.
+- On a crowded machine, 30,000 real gateways attached once, and a member held 59 descriptors and 262 MiB.
+- **Memory.** A member with 100 gateways held 209 MiB after 70 s, most of it garbage that it is allowed. 10,000 light gateways
+  added 28 MiB, in one run. With 10,000 real ones it held 262 to 304 MiB. So the gateways cost under 100 MiB, and the member more.
+
 ## Where the design changed
 
 **The table holds pointers, and is not flat.** The plan was a slot without pointers for each session.
