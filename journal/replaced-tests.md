@@ -1507,7 +1507,7 @@ Tests and `check` now give `--lone-member` to commands that call a group of one 
 
 ## Old members' disks
 
-A recovery that may lack the latest roll now [asks for the members' disks](bugs/old-members-return.md). The model that wrote that made these changes, and nobody has checked them.
+A recovery that may lack the latest roll now [asks for the members' disks](bugs/old-members-return.md). The model that wrote that made these changes, and [another has read them](#a-second-reading-of-disks-vouching-and-links).
 
 | test | what changed | as strict? |
 |---|---|---|
@@ -1614,7 +1614,7 @@ These changes were not named above:
 
 ## A second reading of disks, vouching and links
 
-A model that wrote none of them read "Old members' disks", "Vouching and foundings" and "Links without connections" beside their diffs. It ran only the tests of the second. Nobody has checked "Data that the clock has passed".
+A model that wrote none of them read "Old members' disks", "Vouching and foundings", "Links without connections", "The heap" and "A leader whose file is old" beside their diffs. It ran only the tests of the second. Nobody has checked "Data that the clock has passed".
 
 | change | verdict |
 |---|---|
@@ -1623,9 +1623,15 @@ A model that wrote none of them read "Old members' disks", "Vouching and foundin
 | Torture's fault `recover` | **It checks less,** as its entry says: without storage nodes, no member that missed a recovery returns on its disk. `TestAnOldMajorityThatIsStillAliveIsFenced` and the storms still do that. |
 | Vouching and foundings | Stricter. The step in which a new, empty node joins after `init --cluster-id` went, and `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed` now takes it with a real node. |
 | The three tests of a fleet's turns | As strict for the rate, which is now checked in each second. They give a link its spread by hand, and no mutant takes it out of the client. The spread of 8 s is a change of the product. |
+| `TestAPolledClientReadsAndRetriesThroughAFrozenFrontend` | It demands less than it did, and just what P1 does. A repeated timestamp, a zero, or one below an earlier round still fails it. |
+| `TestBadFramesCostOnlyTheirOwnSession`, `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` | As strict. A Gone for the test's own session is still not passed over. |
+| The two tests of old and damaged files | As strict for routes. The second no longer shows that the damaged member's own map becomes whole. |
+| The tests of the heap | As strict for the garbage. The old bound on the percentage has become one on the bytes, which is checked only as arithmetic. |
+
+It did not read "Cores of their own", nor the tests of shares and of event loops in "Saturated gateways".
 
 ## A leader whose file is old
 
 `TestAFileThatIsOldOrDamagedGivesNoOlderRoute` became `TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot` and `TestAFileThatIsDamagedGivesNoOlderRoute`, with the same
 assertions. Such a leader now hands over, so the first cuts it off while it checks that no route is given. The second counts the routes that are given out,
-and not those in the map of one member, which failed under the race detector when that had handed over. Nobody else has checked this yet.
+and not those in the map of one member, which failed under the race detector when that had handed over.

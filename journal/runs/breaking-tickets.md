@@ -29,6 +29,7 @@ the ticket then opens nothing). One weakness follows from the design. Whoever ha
 | Saved tickets, with TCP dropped. | Timestamps came. Lookups stopped, as the keys included long ones. |
 | A revoked gateway starts from saved tickets. | It got nothing, and was told why. |
 | A gateway's certificate expires while it runs. | It got nothing from then on. |
+| A member's and the relay's certificates expire. | Gateways that were pinned to them got nothing from then on, and saved tickets opened nothing there. The others went on. |
 | A revoked member's key serves a cluster with the same ID and timestamps 30 minutes lower, at that member's address. | See below. |
 | `recover` beside an old majority that the gateways and the relay still reach. | All answers were in order. Timestamps stopped for 8 to 12 s. |
 | A rolling upgrade from 34cd99f6, a rollback of the members and the relay, a second upgrade, and finalizing. | No error in 309,000 answers. The longest wait for a timestamp was 1.6 s, at a gateway that was pinned to the restarting relay. Tickets from the new release cost a start 0.8 s after the rollback. |
@@ -40,8 +41,6 @@ Beside the thief:
 - Gateways that had lost 40% of their datagrams, or all of them at the moment of the revocation, refused it 4 s later, and still when only the thief was left.
 - A gateway that started from tickets of before the revocation refused it. With only the thief in reach, or the others only by UDP, it did not start.
 - A gateway that heard only the thief gave `ErrWentBack`, and stopped believing it after about 300 s, as the threat model says.
-
-No server's certificate was left to expire.
 
 ## Routes from a saved table, at 38b5056d and fbb893e5
 
