@@ -48,6 +48,12 @@ Both builds ran once, side by side, on an EPYC VM. Below saturation the figure i
 
 The first two columns have two periods of one run each. The last is from a later build and another VM, and traced its slow lookups.
 
+## Lookups
+
+A lookup set up its hedges before it sent anything: a goroutine for its first copy, a context, a channel, maps, and a timer that fired at once. It now waits for its first copy alone, and does the
+rest only if that is late or fails. By a profile that was a third of its cost. **The gain was not measured cleanly,** and a frame still has a goroutine, a context and two timers. The p99 of lookups
+at the target's load is still 27 to 41 ms. We did not touch the members' ticks, nor the rule that a Router has one frame under way, by which a lookup can wait for two round trips.
+
 ## Wrong guesses
 
 - **"A timer's goroutine takes its turn like any other."** It runs next, so a loop that always had something due kept the run queue waiting for 30 ms and more. It now yields after a long turn.

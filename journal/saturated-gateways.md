@@ -48,6 +48,18 @@ datagrams cost seconds of handshakes either way. The longer waits at the leader'
 
 Evening out to 5% was simulated only. In an uneven crowd of 2,500 gateways, the members' intervals ended within 1 to 3 ms of each other, against about 4.
 
+A last set of runs had 42b56fa6, and the same with one change taken out. **The host was noisy, and unevenly so, which spoils the comparisons.** Each cell ends with the cores that it withheld.
+
+| | with all changes | without the one change |
+|---|---|---|
+| Leaving a silent substitute: four stalls | 68, 87, 59, 129 (0.1 to 1.1) | 111, 135, 184, 182 (0.4 to 2.2) |
+| The same: the longest waits at the leader's return | 211, 59, 55, 94 | 77, 156, 117, 84 |
+| [Cheaper lookups](client-cost.md#lookups): a flood's p99 | 36 (0.8) | 494, and no recovery in 10 s (1.8) |
+| Even shares: 2,500 even gateways, p99 of five seconds in a row | 24, 24, 27, 17, 15 (4.3) | 23, 3.7, 5.5, 4.6, 3.8 (0.7) |
+
+So even shares have been shown only in simulation. With all changes the p99 with no fault was 15.7 ms (0.3), and the longest lookup through the four failovers was 196 to 241 ms. Off peak, on a quiet
+host, the median was 0.35 ms and the p99 0.78, which is [the loops' gain](own-cores.md).
+
 ## A crowd that settled by chance
 
 That crowd took 6 to over 10 s to settle, while its members' intervals swung between 0 and 40 ms. Its test allows 8 s, so each change of a rule passed or failed it by chance, and three of four seeds failed.
