@@ -2,6 +2,7 @@
 
 **Summary.** Collections marked for 200 to 600 ms while every gateway kept a connection to every member, and [started spells](spells.md). With tickets they mark for 26 to 180 ms, and started none in 50 s.
 The loops stay in the member's process: in one of their own, as relays, they were slower. Collections still cost the p99 about 5 ms, apparently by keeping cores from the loops.
+**The whole target's p99 was 20 to 24 ms, against 10 to 13 without placement, and its longest waits were over 40 ms.** No run lasted 5 minutes.
 
 ## Conditions
 
@@ -55,3 +56,13 @@ its share of the same cores. It would add a call between processes to every look
 We had guessed that it stops the loops. But the longest waits were the same without collections. What differed was the followers' processor time: 2.2 cores each with collections, and 3.2 without.
 Every member starts a peak with a loop lent to the other threads, and took it back only after 5 calm seconds in a row. The leader's collections never left that long, so four of the ten cores stayed spare.
 A review that is not calm now only sets the count back by two.
+
+**That change has not been shown to help.** Its one run was on a host that withheld 3 to 4 cores in most periods, and the rule was switched on after the third.
+
+| period of 10 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| p99, ms | 30 | 26 | 25 | 52 | 38 | 43 | 43 |
+| cores withheld | 3.3 | 3.4 | 2.6 | 4.3 | 3.1 | 0.1 | 3.5 |
+
+The one member that we watched had a single spare core at first, and so this run did not have the problem. It stopped pinning in the fourth period, and pinned only briefly after that. We do not know whether the host
+or the new rule caused that. On the same host, `apart.sh` with 400,000 ranges gave a p99 of 31, 37 and 93 ms, while 2.6, 2.7 and 0.4 cores were withheld. Both need a quiet run.

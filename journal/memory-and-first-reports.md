@@ -30,9 +30,9 @@ These are single runs of `meridian-lab bench all` under TLS with 500 storage nod
 | 2 million | 50 | 1,259 | | 854 |
 | 3 million | 200 | | 1,334 | |
 | 4 million | 200 | | | 1,450 |
-| 4 million | 10,000 | | | 1,520, 1,536 |
+| 4 million | 10,000 | | | 1,518, 1,520, 1,536 |
 
-So a million ranges cost 300 MiB, and 10,000 gateways about 85. The whole target has no margin below 1.5 GiB. The price of less garbage is [a collection every 3 to 5 s](collections.md) at the leader.
+So a million ranges cost 300 MiB, and 10,000 gateways about 85. The whole target has no margin below 1.5 GiB, and 10 million ranges were not measured. The price of less garbage is [a collection every 3 to 5 s](collections.md) at the leader.
 
 ## The time of a first report
 
@@ -52,7 +52,7 @@ One goroutine absorbs all reports. We timed where it was, with 3 and 4 million r
 | A batch's searches take each step together, and its leaves are prefetched | `BenchmarkNewRoutes` went from 14.5 to 13.3 s. Whole runs of 2 million took 16.7 s with it and 22.1 without, on a machine whose load varied as much. |
 | A key is sought among the leaves once, and not three times | nothing that we could measure |
 
-On quiet machines of 32 cores, whole runs took 47 s while the host withheld 2 cores, and 55 s on a slow VM. No older build ran beside them. On a starved machine, 2 million took 92 s before these changes, and 43 s after.
+On VMs of 32 cores, whole runs took 47 and 53 s where the host later withheld 2 to 3 cores, and 55 s on a slow VM. No older build ran beside them. On a starved machine, 2 million took 92 s before these changes, and 43 s after.
 
 **We had guessed that a third of the time went to searching each key twice.** The later searches find their memory in the cache, and cost little. The first one's misses are the cost: of the leaf, its heads, its
 tiles and their keys. Prefetching mostly moves that time. The rest is flat: no other function has over 6%.
