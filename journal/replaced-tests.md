@@ -1605,7 +1605,7 @@ These changes were not named above:
 - `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` reached the relay for the same reason. It now takes new gateways until one has drawn the relay.
 - `TestRoutesThatLieBehindAnAnswerAreRead` tested when an edge-triggered reader goes on. Reading is now level-triggered, and `TestADatagramThatLiesBehindAnotherIsRead` has the mutant.
 - `TestAnElectionAtSaturationDrawsOneRetryFromEachGateway` and its mutant went with [their rule](saturated-gateways.md#the-options-that-lost).
-- `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap.
+- `TestOnlyAClientsLatestTimerFires` moved to package `eventloop`, with the heap of timers.
 
 ## Data that the clock has passed
 
@@ -1614,7 +1614,7 @@ These changes were not named above:
 
 ## A second reading of disks, vouching and links
 
-A model that wrote none of them read "Old members' disks", "Vouching and foundings", "Links without connections", "The heap" and "A leader whose file is old" beside their diffs. It ran only the tests of the second. Nobody has checked "Data that the clock has passed".
+A model that wrote none of them read "Old members' disks", "Vouching and foundings", "Links without connections", "The heap" and "A leader whose file is old" beside their diffs. It ran only the tests of the second.
 
 | change | verdict |
 |---|---|
@@ -1628,10 +1628,49 @@ A model that wrote none of them read "Old members' disks", "Vouching and foundin
 | The two tests of old and damaged files | As strict for routes. The second no longer shows that the damaged member's own map becomes whole. |
 | The tests of the heap | As strict for the garbage. The old bound on the percentage has become one on the bytes, which is checked only as arithmetic. |
 
-It did not read "Cores of their own", nor the tests of shares and of event loops in "Saturated gateways".
+[A third reading](#a-third-reading-of-cores-shares-and-vetting) took the sections that it left.
 
 ## A leader whose file is old
 
 `TestAFileThatIsOldOrDamagedGivesNoOlderRoute` became `TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot` and `TestAFileThatIsDamagedGivesNoOlderRoute`, with the same
 assertions. Such a leader now hands over, so the first cuts it off while it checks that no route is given. The second counts the routes that are given out,
 and not those in the map of one member, which failed under the race detector when that had handed over.
+
+## A third reading of cores, shares and vetting
+
+A model that wrote none of the changes since be9a5364 read those to existing tests, mutants and marks. Its verdicts are model-labelled. It ran only the two trials that the table names.
+Every test that is gone since then is named in this file, and no `//suite:` mark was changed or removed. The new tests of `flows_test.go` have marks of their own.
+
+| change | verdict |
+|---|---|
+| The tests of package `cores` | As strict for the division, for frontends that are kept apart, and for half of the loops, whose mutant remains. **They check less in one point:** none shows that a frontend gets its loops back when a neighbour leaves during the peak. In a trial on their fake machine it did. |
+| The cases added for pauses and overload | Stricter. The old cases are unchanged. |
+| The tests of the heap | The old test was wrong, since only ballast could meet its bound on the percentage. **The new ones check less of the garbage:** a process must gather half of a frontend's budget, and not nine tenths. The whole is checked only as arithmetic, and a storage node's budget not at all. The memory limits are new checks. |
+| `TestTheMembersShareAPeakFromItsFirstSecond` | Stricter for shares, at the same capacity for each gateway. **It checks less of the moves,** which it bounds in one second, and not in each of three. Its last step went with the rule that spared the leader. |
+| The three tests in which the leader now has its share | As strict for the new rule, with the same slack. That the named frontends carry 95% is now always true in two of them, since they name all. |
+| `TestRostersWithoutZonesMoveNobody` | Stricter. Gateways have more reason to leave, and still none may. Its mutant is unchanged. |
+| `TestAGatewayOnARelayGetsItsRoutesThroughItOrElseDirectly` | As strict. One gateway must still send all 20 lookups through the relay. |
+| `TestADatagramThatLiesBehindAnotherIsRead` | As strict for the safeguard that is left, and it has the mutant. Unlike the old test, it runs a loop without a client. |
+| `TestOnlyAClientsLatestTimerFires` | As strict. It gained a client that leaves. The timer that is cleared and set again now gets its old time, and not a later one. |
+| `TestAnElectionAtSaturationDrawsOneRetryFromEachGateway` | It came and went with its rule, after be9a5364. |
+| "Data that the clock has passed" | Stricter. The old steps demanded the bug. Earlier data is still let in with a floor, and later data exactly when the safe point reaches it. Two mutants are new. |
+| `TestALeaderWhoseFileIsOldHandsOverToOneWhoseFileIsNot` | As strict. Being cut off does not silence that leader by itself: with the mutant "any file is previewed", it gave the old route, and the test failed. |
+| `TestAFileThatIsDamagedGivesNoOlderRoute` | As strict for what is given out. As the second reading says, it no longer shows that the damaged member's own map becomes whole. |
+| `TestAPolledClientReadsAndRetriesThroughAFrozenFrontend` | The old test was wrong, and the new one demands all that P1 does. |
+| `TestBadFramesCostOnlyTheirOwnSession` | As strict. It passes over only a Gone for another session. |
+| The quiet mark of `TestGatewaysAreServedThroughEveryFaultOfSingleFlows` | As strict for flows. Its faults, limits and assertions are unchanged, but it no longer meets crowded cores. |
+
+These changes were not named above:
+
+| test | what changed | as strict? |
+|---|---|---|
+| `TestFromNothingToASecuredClusterAndANewCertificate` | It demanded a warning for new certificates of two days, which was [the bug](bugs/short-lived-certificates-block-restarts.md). It now demands HEALTHY for those, and the warning for ones with four hours left. | Stricter. |
+| `TestARestoreRefusesARunningMembersDirectoryBeforeItActs` | It gives `--disk-lost` in place of `--switched-off`, or an earlier refusal would end the command. | Yes. The assertion is unchanged. |
+| `TestStatusWarnsOfAnExpiringAuthorityUntilEveryServerHasLeftIt`, `TestAChainLastsAsLongAsItsShortestLinkAndOneChainIsEnough` | The first expects "soon", and not "within two weeks". The second compares the two fields that an expiry had before. | Yes. |
+| `TestKeepersThatCouldServeTheOldGroupAreAskedFor` | It demands a request for the members' disks, where it demanded advice to empty them. | Stricter. |
+| `TestLingeringShortensTheLongestWaits` | The case "a second after a flood" is called "1.5 s after a flood". | Yes. It still measures from one second after, so the new name is wrong. |
+| `TestAStallLeavesNoLongLingerBehind`, `TestAStockClientIsBroughtToItsOwnZone`, `TestTheCommandPlaysEventsOnARealGroup` | A new signature, a shared helper, and two more events. | Yes. |
+| `TestALinkBacksOffIfItsSessionsDoNotLast`, which came after be9a5364 | It timed a real link's Opens, and now reads the count of tries after one step of the keeper. | **It checks less:** the rule and its mutant, but not that the Opens slow down. |
+| `TestALoopKeepsItsCoreWhenItChangesThreads`, likewise | It became `TestALoopIsMovedAwayFromTheOtherThreads`, since [a loop no longer changes threads](own-cores.md#gos-preemption). | Yes, for the pinning that is left. |
+| Mutants of errands, redials, late rosters, lingering, editions, lookups, routes, pins, newcomers and the roll | They quote the moved or renamed lines of the same safeguards. | Yes, by the same tests. |
+| The mutant "later changes are confirmed too" | Two fields became one, so it now also keeps a reported range fresh. | It is a larger fault than before, with the same test and message. |
