@@ -23,3 +23,5 @@ and nor does one write that hung, since the lesser of the last two counts. A rol
 **Cost.** An election still takes four to six writes, and a start after a power cut about 13. So does a pause from which the members wake over 0.3 s apart, if they then take a floor. A leader whose own write takes over 3 s still loses its lease, so a group in which every disk is that slow does not serve.
 
 **Test.** `TestSlowDisksElectWithinAFewWritesAndWithoutARecovery` and `TestALeaderOnSlowDisksServesAgainAfterAPause`, in groupsim. Only timers changed, which the Spin models leave out.
+
+**What remains.** With syncs of 2.5 s, the election usually takes 15 s. It took 35 to 46 s in 3 runs of 10 at 0.2.0, and in 3 of 13 at 4cb1a1fb. The cause has not been traced.
