@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -110,6 +111,43 @@ func printOverview(o health.Overview) {
 		t.row("Ranges", describeAvailability(c))
 		t.row("Moving", activity(c.Progress))
 		t.Flush()
+	}
+	if o.Census != nil {
+		printKeepers(o.Census.Keepers)
+		printPromises(o.Census.Promises)
+	}
+}
+
+func printKeepers(keepers []health.Keeper) {
+	var listed []string
+	for _, k := range keepers {
+		listed = append(listed, fmt.Sprintf("%d (%s)", k.ID, k.State))
+	}
+	if len(listed) > 0 {
+		fmt.Printf("\nKeepers of the roll, without data: %s\n", strings.Join(listed, ", "))
+	}
+}
+
+// printPromises takes one line if they all hold.
+func printPromises(promises []health.Promise) {
+	if len(promises) == 0 {
+		return // An earlier release does not say.
+	}
+	if !slices.ContainsFunc(promises, func(p health.Promise) bool { return !p.Holds }) {
+		fmt.Println("\nEvery promise that depends on the nodes holds with these.")
+		return
+	}
+	fmt.Println()
+	t := newTable("WITH THESE NODES", "PROMISE")
+	defer t.Flush()
+	for _, p := range promises {
+		verdict := "yes"
+		if len(p.Lacking) > 0 {
+			verdict = "undeclared by " + words.Count(len(p.Lacking), "node")
+		} else if !p.Holds {
+			verdict = "no roll"
+		}
+		t.row(verdict, p.Text)
 	}
 }
 

@@ -1,6 +1,8 @@
 package pdext
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
@@ -106,4 +109,19 @@ func AppendKnownRebuild(unknown []byte, ballot uint64) []byte {
 func KnownRebuildIn(unknown []byte) (ballot uint64, ok bool) {
 	ok = tuple.Read(unknown, knownRebuildField, &ballot)
 	return ballot, ok
+}
+
+// HasForgottenRebuild asks a leader whether its generation began from a roll that lacks the rebuild
+// with this ballot, which is 0 for none. A leader that has no range yet does not say.
+func HasForgottenRebuild(ctx context.Context, c *coord.Leader, node, ballot uint64) (bool, error) {
+	if ballot == 0 || c.Fence.Generation <= 1 {
+		return false, nil
+	}
+	request := &pdpb.GetStoreRequest{Header: c.Header(), StoreId: node}
+	answer, err := coord.Call(ctx, c.PD.GetStore, request)
+	if isUnlisted := errors.Is(err, coord.ErrRefused); err != nil && !isUnlisted {
+		return false, err
+	}
+	known, says := KnownRebuildIn(answer.XXX_unrecognized)
+	return says && known < ballot, nil
 }

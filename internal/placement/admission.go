@@ -137,7 +137,8 @@ func (l *Leader) RefusesClientGo() (bool, error) {
 func (l *Leader) someNodeLacks(ability protocol.Abilities) (found bool, _ error) {
 	err := l.besideLookups(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
-			found = found || (!node.Record.Can(ability) && !node.Record.Gone())
+			mayHoldData := !node.Record.Gone() && !node.Record.Keeper
+			found = found || (!node.Record.Can(ability) && mayHoldData)
 		}
 		return nil
 	})

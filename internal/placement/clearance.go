@@ -113,7 +113,7 @@ func (l *Leader) oldestNeededOutcome(report protocol.LockReport) (uint64, error)
 				node.NeedsOutcomesFrom.Store(report.NeedsFrom)
 			}
 			// A node that keeps no lists is not one of ours, and would never tell.
-			if !node.Record.GoneForGood() && !node.KeepsNoLists {
+			if !node.Record.GoneForGood() && !node.KeepsNoLists && !node.Record.Keeper {
 				oldest = min(oldest, max(node.NeedsOutcomesFrom.Load(), 1))
 			}
 		}

@@ -42,7 +42,7 @@ func (l *Leader) levelOfMostNodes() int {
 	byHolder := map[string]uint64{}
 	l.ranges.besideLookups(func(*rangemap.Map) {
 		for _, node := range l.nodes {
-			if holder := node.Record.Holder; !node.Record.Gone() {
+			if holder := node.Record.Holder; !node.Record.Gone() && !node.Record.Keeper {
 				byHolder[holder] = max(byHolder[holder], node.DiskFormatLevel)
 			}
 		}

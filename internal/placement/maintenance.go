@@ -62,10 +62,11 @@ func (l *Leader) tryMaintenance(
 // over. Two are enough for that, and to be each other's notaries. It needs the map lock.
 func (l *Leader) checkKeepersCanStay(m *rangemap.Map, ids []rangemap.NodeID) error {
 	var staying []uint64
-	for _, n := range m.Nodes() {
+	for _, n := range m.NodesAndKeepers() {
 		isAway := n.Maintenance || n.Lost || l.now()-n.HeardAt >= notaryDeadAfter ||
 			l.failsAsKeeper(uint64(n.ID))
-		if l.hasSeats(l.nodes[n.ID]) && !isAway && !slices.Contains(ids, n.ID) {
+		canKeep := l.hasSeats(l.nodes[n.ID]) || (n.Keeper && n.State != rangemap.Removed)
+		if canKeep && !isAway && !slices.Contains(ids, n.ID) {
 			staying = append(staying, uint64(n.ID))
 		}
 	}

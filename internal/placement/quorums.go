@@ -20,6 +20,8 @@ type Quorums struct {
 	Faults outage.Loss
 	// Nodes has every node that has not been removed.
 	Nodes map[uint64]QuorumNode
+	// RollKeepers counts those of the latest roll, and is 0 if there is none.
+	RollKeepers int
 }
 
 // QuorumNode is where a storage node stands, and whether it may be stopped at any moment.
@@ -34,7 +36,7 @@ func (l *Leader) Quorums() (Quorums, error) {
 	isUp := map[uint64]bool{}
 	var owners []uint64
 	err := l.besideLookups(func(m *rangemap.Map) error {
-		for _, n := range m.Nodes() {
+		for _, n := range m.NodesAndKeepers() {
 			if n.State == rangemap.Removed {
 				continue
 			}
@@ -49,6 +51,8 @@ func (l *Leader) Quorums() (Quorums, error) {
 	})
 	q.Faults.IsDown = func(node uint64) bool { return !isUp[node] }
 	q.All = l.keeperQuorums()
+	ledger, _ := roll.LedgerIn(l.record(roll.LedgerKey))
+	q.RollKeepers = len(ledger.Latest.Counted())
 	l.seats.mu.Lock()
 	defer l.seats.mu.Unlock()
 	q.Faults.IsCut = l.seats.Cuts()

@@ -220,6 +220,7 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 			IsForeign: !record.Can(protocol.KeepsRoll),
 
 			IsInMaintenance: record.Maintenance,
+			HoldsNoData:     record.Keeper,
 		})
 		isShutOut := record.BannedBy != 0 && !record.GoneForGood()
 		if !isFromRoll && (isShutOut || record.AccountedIn(state.Generation) == 0) {

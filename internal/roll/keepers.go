@@ -11,9 +11,9 @@ import (
 const (
 	// maxKeepers lets a recovery do without one zone of three: 5 keepers may then be silent.
 	maxKeepers = 15
-	// minKeepers are kept even if they are silent, so that one disk is never the only evidence
+	// MinKeepers are kept even if they are silent, so that one disk is never the only evidence
 	// merely because the others are down.
-	minKeepers = 3
+	MinKeepers = 3
 )
 
 // Node is a storage node, as the log describes it.
@@ -32,6 +32,8 @@ type Node struct {
 	IsOff bool
 	// IsInMaintenance says that it may be stopped for a while.
 	IsInMaintenance bool
+	// HoldsNoData marks a `meridian keeper`.
+	HoldsNoData bool
 }
 
 func (n Node) zone() outage.Place { return outage.ZoneOf(n.Zone) }
@@ -60,7 +62,7 @@ func choose(nodes []Node, present []uint64, needs outage.Needs) []uint64 {
 			break
 		}
 		with := spread(append(staying, n), present, needs)
-		if len(with) >= minKeepers && len(neededPlaces(with)) < fewest {
+		if len(with) >= MinKeepers && len(neededPlaces(with)) < fewest {
 			best = with
 		}
 	}
@@ -145,7 +147,7 @@ func neededPlaces(keepers []Node) (needed []outage.Place) {
 // Of two places only one can have under half. If neither is the main one, each gets exactly half,
 // unless that costs more than one keeper: few ranges outlast the larger of two places.
 func outlastingAnyPlace(keepers []Node, needs outage.Needs) []Node {
-	fewest := minKeepers
+	fewest := MinKeepers
 	if needs.TwoSpare && len(countBy(keepers, Node.zone)) <= 2 {
 		fewest = 4 // Any two settle a roll, whether two nodes or the crowded place are lost.
 	}
@@ -207,7 +209,7 @@ func thinned(keepers []Node, place outage.Place, most int) (fewer []Node, ok boo
 	dropped := there[max(min(most, len(there)), 0):]
 	isDropped := func(n Node) bool { return slices.Contains(dropped, n) }
 	fewer = slices.DeleteFunc(slices.Clone(keepers), isDropped)
-	if len(fewer) < minKeepers {
+	if len(fewer) < MinKeepers {
 		return nil, false
 	}
 	// A thief chooses its own labels, and must not get half of the seats by them.
@@ -237,7 +239,7 @@ func seatsPerHolder(nodes []Node) int {
 	}
 	others := len(nodes) - slices.Max(slices.Collect(maps.Values(counts)))
 	if len(counts) == 2 {
-		return max(others, minKeepers-1)
+		return max(others, MinKeepers-1)
 	}
 	return others - 1
 }

@@ -10,7 +10,7 @@ const (
 	inRoll      = "./internal/roll"
 	inSim       = "./internal/lab/sim/groupsim"
 	inRecovery  = "./internal/recovery"
-	inKeeper    = "./internal/store/rollkeeper"
+	inKeeper    = "./internal/rollkeeper"
 	inPlacement = "./internal/placement"
 
 	rollGo        = "internal/roll/roll.go"
@@ -25,7 +25,6 @@ const (
 	surveyGo      = "internal/recovery/roll.go"
 	switchedOffGo = "internal/recovery/switchedoff.go"
 	unattendedGo  = "internal/recovery/unattended.go"
-	keeperGo      = "internal/store/rollkeeper/keeper.go"
 	offByGo       = "internal/recovery/offby.go"
 	callerGo      = "internal/recovery/caller.go"
 	proofGo       = "internal/roll/proof.go"
@@ -79,7 +78,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"an old log catches up", inRoll, "TestKeepersRefuseARoll", "the roll was renewed",
 			"internal/roll/putback.go", "if l.IsSettled {", "if true {"},
 		{"a keeper does not sync", inKeeper, "TestAKeeperStores", "with the records",
-			keeperGo, "pebble.Sync", "pebble.NoSync"},
+			"internal/store/keeperdisk/keeperdisk.go", "pebble.Sync", "pebble.NoSync"},
 		{"anyone may sign", inRecovery, "TestAStorageNodeCannotForge", "its own certificate",
 			"internal/pdext/keeper.go", "!signer.Is(trust.Member)", "false"},
 		{"a revoked member may sign", inRecovery, "TestAStorageNodeCannotForge", "a revoked member",
@@ -188,8 +187,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"the roll has no maintenance", inPlacement, "TestARestoreKeepsJust", "of maintenance left",
 			"internal/placement/roll.go", "later.MaintenanceTimes != nil", "false"},
 		{"a node from the roll is TiKV", inPlacement, "TestANodeThatOnlyThe", "collection stops",
-			"internal/placement/registry/abilities.go", "return has.Has(ability)",
-			"return has.Has(ability) &&\n" +
+			"internal/placement/registry/abilities.go", "return r.Abilities().Has(ability)",
+			"return r.Abilities().Has(ability) &&\n" +
 				"(r.Incarnations.Incarnation.Run != 0 || ability&impliedByIncarnation == 0)"},
 		{"readers do not wait", inPlacement, "TestWhateverWasTold", "a recovery",
 			"internal/placement/leader.go", "if isShown {", "if isShown && false {"},
@@ -267,6 +266,6 @@ func TestEachMissingRuleForResumingIsCaught(t *testing.T) {
 		{"old disks vouch for a roll", inRecovery, "TestKeepersWhoseDisks", "two old disks",
 			surveyGo, "if !kept.HasOldDisk {", "if true {"},
 		{"a keeper has no marker", inKeeper, "TestAKeeperOnAnOldDisk", "that it forgot",
-			"internal/store/rollkeeper/marker.go", "json.Unmarshal(data, &opened.holding)", "data"},
+			"internal/rollkeeper/marker.go", "json.Unmarshal(data, &opened.holding)", "data"},
 	})
 }

@@ -185,8 +185,8 @@ func (p *Publisher) renew(
 	if isOwn && !ledger.IsSettled && p.maySettle(ledger.Latest, state, contents) {
 		return ledger.settling(), nil
 	}
-	if !exists && slices.ContainsFunc(contents.Nodes, isForeign) {
-		return nil, nil // A few nodes of our own could otherwise stop a cluster of TiKV's.
+	if !exists && !mayBegin(contents.Nodes) {
+		return nil, nil
 	}
 	next := p.draft(now, state, contents, ledger)
 	if isOwn && p.offeredAt == 0 {
@@ -216,7 +216,25 @@ func (p *Publisher) renew(
 	return nil, p.calls(now, contents, ledger, isOwn, unread)
 }
 
-func isForeign(n Node) bool { return n.IsForeign && !n.IsGone }
+// mayBegin says whether a cluster that has no roll should get one. Timestamps then need its
+// keepers. So a few storage nodes of our own must not begin one among TiKV's, and neither must one
+// or two keepers that hold no data.
+func mayBegin(nodes []Node) bool {
+	var keepers, own, foreign int
+	for _, n := range nodes {
+		switch {
+		case n.IsGone || (n.HoldsNoData && (n.IsSilent || n.IsLeaving)):
+			// It counts for nothing.
+		case n.HoldsNoData:
+			keepers++
+		case n.IsForeign:
+			foreign++
+		default:
+			own++
+		}
+	}
+	return keepers >= MinKeepers || (own > 0 && foreign == 0)
+}
 
 func (p *Publisher) holdersOf(r Roll) (holders []uint64) {
 	for _, id := range r.Counted() {
@@ -343,7 +361,7 @@ func (p *Publisher) keepers(
 	}
 	chosen := choose(fit, present, contents.Needs)
 	unfit = without(unfit, chosen)
-	lacking := min(max(minKeepers-len(chosen), 0), len(unfit))
+	lacking := min(max(MinKeepers-len(chosen), 0), len(unfit))
 	return sortedSet(append(chosen, unfit[:lacking]...))
 }
 

@@ -74,7 +74,7 @@ func TestAStolenCertificateGetsUnderHalfOfTheSeats(t *testing.T) {
 		}
 		chosen := choose(nodes, upTo(15), outage.Needs{})
 		stolen := len(chosen) - len(without(chosen, upTo(2000)))
-		if 2*stolen >= len(chosen) || len(chosen) < minKeepers {
+		if 2*stolen >= len(chosen) || len(chosen) < MinKeepers {
 			t.Errorf("beside %d honest nodes, the thief has %d of %v", honest, stolen, chosen)
 		}
 	}
@@ -279,7 +279,7 @@ func TestMaintenanceLeavesThreeKeepers(t *testing.T) {
 	l := newLeader(3)
 	l.run(time.Second)
 	l.contents.Nodes[0].IsInMaintenance = true
-	if r := l.run(time.Minute).Latest; len(r.Keepers) != minKeepers {
+	if r := l.run(time.Minute).Latest; len(r.Keepers) != MinKeepers {
 		t.Errorf("the keepers are %v", r.Keepers)
 	}
 }
@@ -296,5 +296,23 @@ func TestAKeeperThatCannotBeReplacedIsStillKnownToFail(t *testing.T) {
 	l.run(time.Second)
 	if failing := l.Failing(l.now); len(failing) > 0 {
 		t.Errorf("after its return, %v are failing", failing)
+	}
+}
+
+func TestKeepersWithoutDataBeginARollOnlyAsThree(t *testing.T) {
+	for keepers := range 4 {
+		for _, hasForeign := range []bool{false, true} {
+			l := newLeader(4)
+			l.contents.Nodes = l.contents.Nodes[:keepers+1]
+			l.contents.Nodes[0].IsForeign = true
+			l.contents.Nodes[0].IsGone = !hasForeign
+			for i := range keepers {
+				l.contents.Nodes[i+1].HoldsNoData = true
+			}
+			held := len(l.run(time.Second).Latest.Keepers)
+			if want := keepers / 3 * 3; held != want {
+				t.Errorf("%d keepers give a roll on %d nodes", keepers, held)
+			}
+		}
 	}
 }

@@ -16,13 +16,14 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/rollkeeper"
 	"github.com/ledgerline/meridian/internal/store/calls"
 	"github.com/ledgerline/meridian/internal/store/engine"
+	"github.com/ledgerline/meridian/internal/store/keeperdisk"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/link"
-	"github.com/ledgerline/meridian/internal/store/rollkeeper"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -109,7 +110,7 @@ func Run(ctx context.Context, config Config) error { return newServer(config).ru
 func newServer(config Config) *server {
 	s := &server{Config: config, coordinator: calls.NewClient(config.dialer(trust.Member),
 		config.Coordinators), ranges: new(ranges), exitOnFault: engine.ExitProcess}
-	s.keeper = rollkeeper.New(config.Identity, config.Machine, whoseDatabase)
+	s.keeper = rollkeeper.New(config.Identity, config.Machine)
 	return s
 }
 
@@ -198,7 +199,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, d.Close()) }()
 	s.recovery.use(d.DB)
 	defer s.recovery.use(nil)
-	s.keeper.Use(d.DB)
+	s.keeper.Use(keeperdisk.Disk{DB: d.DB, Whose: whoseDatabase})
 	defer s.keeper.Use(nil)
 	s.startMarker = nil
 	s.marker = nil

@@ -36,6 +36,8 @@ const (
 	FollowsFormat
 	// GuardsClientGo says that it refuses client-go when it is told to.
 	GuardsClientGo
+	// HoldsNoData says that it only keeps the roll, and must be given no replica.
+	HoldsNoData
 )
 
 // AllAbilities are those of the reference node at release 0.2.0, which declares them with a single

@@ -14,6 +14,8 @@ type Node struct {
 	ID     rangemap.NodeID   `json:"id"`
 	Addr   string            `json:"addr"`
 	Labels map[string]string `json:"labels"`
+	// Keeper says that it holds the roll and no data.
+	Keeper bool `json:"keeper,omitempty"`
 	// State is "up", or the worst thing that is wrong with the node. Intent is the state that the
 	// operator has asked for, such as draining.
 	State            planner.Cause      `json:"state"`

@@ -33,6 +33,9 @@ func RackOf(labels map[string]string) string {
 func StateOf(
 	leader *placement.Leader, n *rangemap.Node, p *planner.Planner, now time.Duration,
 ) planner.Cause {
+	if n.Keeper {
+		return KeeperState(n.NodeRecord, now-n.HeardAt)
+	}
 	evidence := leader.Evidence(n.ID)
 	state := p.Trouble(n.ID).Cause
 	// TiKV sends a heartbeat only every 10 s, so silentAfter does not apply to it. We recognise it
@@ -51,6 +54,23 @@ func StateOf(
 		return Up
 	}
 	return state
+}
+
+// KeeperState is StateOf for a node that holds only the roll, of which the planner knows nothing.
+func KeeperState(n rangemap.NodeRecord, silence time.Duration) planner.Cause {
+	switch {
+	case n.State == rangemap.Removed:
+		return planner.Removed
+	case n.Lost:
+		return planner.Lost
+	case silence >= silentAfter:
+		return planner.Silent
+	case n.State == rangemap.Draining:
+		return planner.Draining
+	case n.Maintenance:
+		return planner.InMaintenance
+	}
+	return Up
 }
 
 // IsAway says whether a node in this state cannot be counted on to vote.

@@ -25,6 +25,12 @@ type Census struct {
 	Racks         int   `json:"racks"`
 	CapacityBytes int64 `json:"capacity_bytes"`
 	UsedBytes     int64 `json:"used_bytes"`
+	// Keepers hold the roll and no data, and are not among the Stores. RollKeepers counts all nodes
+	// that hold it, and is 0 without a roll.
+	Keepers     []Keeper `json:"keepers,omitempty"`
+	RollKeepers int      `json:"roll_keepers"`
+	// Promises are those that depend on the nodes.
+	Promises []Promise `json:"promises,omitempty"`
 	// Zones are in order of name. NeedingAnyZone counts the served ranges that any zone's loss
 	// might stop, because their nodes have no zone, or too few of them are dependable.
 	Zones          []ZoneCensus `json:"zones,omitempty"`
@@ -175,6 +181,9 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	if err != nil {
 		return c, err
 	}
+	c.Keepers = keepersAmong(records)
+	c.RollKeepers = quorums.RollKeepers
+	c.Promises = promisesWith(records, c.RollKeepers > 0)
 	c.Ahead = ch.nodesAhead(records)
 	c.noteTurnedAway(records)
 	c.Inherited = placement.InheritedNodes(leader)
@@ -241,7 +250,7 @@ func bansOf(nodes []placement.Node) (bans []Ban) {
 
 func givenUpAmong(nodes []placement.Node) (ids []rangemap.NodeID) {
 	for _, n := range nodes {
-		if n.Lost && !n.Displaced && n.State != rangemap.Removed {
+		if n.Lost && !n.Displaced && n.State != rangemap.Removed && !n.Keeper {
 			ids = append(ids, n.ID)
 		}
 	}

@@ -284,6 +284,8 @@ func (o *Overview) summary() string {
 		return "timestamps are served, but some keys cannot be read or written"
 	case c != nil && c.Stores == 0 && len(c.Inherited) > 0:
 		return "timestamps are served, but no storage node has been let in"
+	case c != nil && c.Stores == 0 && len(c.Keepers) > 0:
+		return "timestamps are served; there are keepers, and no storage nodes"
 	case c != nil && c.Stores == 0:
 		return "timestamps are served; there are no storage nodes yet"
 	case c != nil && c.Unchecked > 0 && c.Unchecked == c.Unknown:

@@ -1,6 +1,7 @@
 package pdapi
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ func (c *cachedList) of(l *placement.Leader) (*nodelist.List, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Callers take whatever is listed for a store, and may send it requests.
+	nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return n.Keeper })
 	stores := make([]*metapb.Store, len(nodes))
 	for i, node := range nodes {
 		stores[i] = storeOf(node)

@@ -51,8 +51,11 @@ func (p *Placement) PutStore(
 	ctx context.Context, r *pdpb.PutStoreRequest,
 ) (out *pdpb.PutStoreResponse, err error) {
 	out = new(pdpb.PutStoreResponse)
-	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) error {
 		joiner, err := registry.JoinerOf(trust.CallerFrom(ctx), r.Store)
+		if !l.Bootstrapped() && !joiner.IsKeeper() {
+			return l.Confirmed(ctx, placement.ErrNotBootstrapped)
+		}
 		if err != nil {
 			return err
 		}
@@ -195,7 +198,13 @@ func (p *Placement) StoreHeartbeat(
 	ctx context.Context, r *pdpb.StoreHeartbeatRequest,
 ) (out *pdpb.StoreHeartbeatResponse, err error) {
 	out = new(pdpb.StoreHeartbeatResponse)
-	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		if !l.Bootstrapped() {
+			// A cluster may have keepers, and never a range.
+			if node, _ := l.Node(ctx, rangemap.NodeID(r.Stats.GetStoreId())); !node.Keeper {
+				return l.Confirmed(ctx, placement.ErrNotBootstrapped)
+			}
+		}
 		reply, state, err := l.Heartbeat(ctx, pdext.DecodeHeartbeat(r), knewFence(l, r.Header))
 		out.XXX_unrecognized = reply.Encode()
 		if err == nil {

@@ -54,6 +54,7 @@ func ListNodes(ctx context.Context, leader *placement.Leader) ([]admin.Node, err
 				ID:               n.ID,
 				Addr:             n.Addr,
 				Labels:           n.Labels,
+				Keeper:           n.Keeper,
 				State:            availability.StateOf(leader, n, p, now),
 				Intent:           n.State,
 				Silence:          now - n.HeardAt,

@@ -16,7 +16,9 @@ import (
 
 const certLifetime = 365 * 24 * time.Hour
 
-var trustRoles = map[Role]trust.Role{Member: trust.Member, Relay: trust.Relay, Store: trust.Store}
+var trustRoles = map[Role]trust.Role{
+	Member: trust.Member, Relay: trust.Relay, Store: trust.Store, Keeper: trust.Store,
+}
 
 // Certs is the --certs directory of a client with the role trust.Admin or trust.Gateway, or ""
 // without TLS.

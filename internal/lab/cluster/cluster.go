@@ -36,6 +36,7 @@ type Config struct {
 	Members int // 3 by default
 	Relays  int
 	Stores  int
+	Keepers int // each in a rack of its own
 	Racks   int // over which the storage nodes are spread, 3 by default
 	// Zones, if set, are those over which the nodes of each role are dealt.
 	Zones Zones
@@ -68,7 +69,7 @@ type Config struct {
 // Cluster is the nodes of one Config. Only Add and AddSpares change the lists of nodes, and they
 // must not run concurrently with any other method.
 type Cluster struct {
-	Members, Relays, Stores []*Node
+	Members, Relays, Stores, Keepers []*Node
 
 	spares []*Node
 	config Config
@@ -121,6 +122,7 @@ func (c *Cluster) layOut() error {
 		slices.Repeat([]Role{Member}, c.config.Members),
 		slices.Repeat([]Role{Relay}, c.config.Relays),
 		slices.Repeat([]Role{Store}, c.config.Stores),
+		slices.Repeat([]Role{Keeper}, c.config.Keepers),
 	)
 	for _, role := range roles {
 		if _, err := c.Add(role); err != nil {
@@ -152,6 +154,10 @@ func (c *Cluster) Add(role Role) (*Node, error) {
 		n.Name = fmt.Sprintf("store%d", len(c.Stores)+1)
 		list = &c.Stores
 		n.Rack = fmt.Sprintf("r%d", len(c.Stores)%c.config.Racks+1)
+	case Keeper:
+		n.Name = fmt.Sprintf("keeper%d", len(c.Keepers)+1)
+		list = &c.Keepers
+		n.Rack = fmt.Sprintf("r%d", len(c.Keepers)+1)
 	}
 	n.Zone = c.config.Zones.Of(len(*list))
 	n.dir = filepath.Join(c.config.Dir, n.Name)
@@ -191,6 +197,9 @@ func (c *Cluster) commandLine(n *Node) []string {
 			"--peers", strings.Join(peers, ","))
 	case Relay:
 		args = append(args, "--addr", c.AddrFlag())
+	case Keeper:
+		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(),
+			"--labels", n.labels())
 	case Store:
 		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(),
 			"--labels", n.labels())
@@ -200,10 +209,11 @@ func (c *Cluster) commandLine(n *Node) []string {
 			args = append(args, "--layout", layout)
 		}
 	}
-	if n.Role != Store && !c.config.TLS && !c.config.DistrustsRelays {
+	isFrontend := n.Role == Member || n.Role == Relay
+	if isFrontend && !c.config.TLS && !c.config.DistrustsRelays {
 		args = append(args, "--trust-relays")
 	}
-	if n.Role != Store && n.Zone != "" {
+	if isFrontend && n.Zone != "" {
 		args = append(args, "--zone", string(n.Zone))
 	}
 	if c.config.TLS {
@@ -287,7 +297,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 // Stop stops every node with SIGTERM, the members last.
 func (c *Cluster) Stop() error {
 	var errs []error
-	for _, nodes := range [][]*Node{slices.Concat(c.Stores, c.Relays), c.Members} {
+	for _, nodes := range [][]*Node{slices.Concat(c.Stores, c.Keepers, c.Relays), c.Members} {
 		failed := make([]error, len(nodes))
 		var stopping sync.WaitGroup
 		for i, n := range nodes {
@@ -318,8 +328,8 @@ func (c *Cluster) Erase() error {
 	return errors.Join(errs...)
 }
 
-// Nodes lists the members, the relays and the storage nodes.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Members, c.Relays, c.Stores) }
+// Nodes lists the members, the relays, the storage nodes and the keepers.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Members, c.Relays, c.Stores, c.Keepers) }
 
 // Node finds a node by name, or returns nil.
 func (c *Cluster) Node(name string) *Node {

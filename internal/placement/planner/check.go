@@ -122,7 +122,7 @@ func (p *Planner) CheckMaintenancePart(part, ids []rangemap.NodeID) error {
 	for _, id := range ids {
 		isChosen[id] = true
 	}
-	for _, id := range part {
+	for _, id := range withoutKeepers(p.ranges, part) {
 		n, err := p.findNode(id)
 		if err != nil {
 			return err

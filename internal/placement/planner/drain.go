@@ -22,8 +22,11 @@ type Drain struct {
 // that takes away the room which a repair or another drain needs.
 func (p *Planner) CheckDrain(ids ...rangemap.NodeID) (Drain, error) {
 	p.survey()
-	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	ids = withoutKeepers(p.ranges, slices.Compact(slices.Sorted(slices.Values(ids))))
 	var d Drain
+	if len(ids) == 0 {
+		return d, nil
+	}
 	for _, id := range ids {
 		n, err := p.findNode(id)
 		if err != nil {

@@ -282,6 +282,9 @@ func (p *Planner) refusals(r *rangemap.Range, m *Move) (refusals []Refusal) {
 // ExplainNode says what is wrong with a node, what is moving to or from it, and why the rest is
 // not.
 func (p *Planner) ExplainNode(id rangemap.NodeID) (Explanation, error) {
+	if isKeeper(p.ranges, id) {
+		return Explanation{}, nil
+	}
 	p.survey()
 	n, err := p.findNode(id)
 	if err != nil {
@@ -333,7 +336,7 @@ func (p *Planner) ExplainNode(id rangemap.NodeID) (Explanation, error) {
 // the routes are missing, and after a recovery they are old, until their ranges have reported.
 func (p *Planner) MayLeadMore(id rangemap.NodeID) bool {
 	n := p.node(id)
-	if p.ranges.AllFresh() || n.gone() {
+	if p.ranges.AllFresh() || n.gone() || isKeeper(p.ranges, id) {
 		return false
 	}
 	for i := range n.Totals.Replicas {

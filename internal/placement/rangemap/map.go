@@ -33,6 +33,8 @@ type Map struct {
 	// consensus log has a record, in order of ID.
 	nodes    map[NodeID]*Node
 	recorded []*Node
+	// storing is recorded without the keepers.
+	storing []*Node
 
 	// localTerm counts the calls of BeginTerm, from 1. Slots and buckets note the value at which
 	// they became fresh, so one increment makes them all stale.

@@ -37,6 +37,8 @@ type NodeRecord struct {
 	// because the right disk was not mounted. Or an operator gave it up, but some range may have
 	// no majority without it.
 	Displaced bool `json:"displaced,omitempty"`
+	// Keeper means that the node holds the roll and no data. That never changes.
+	Keeper bool `json:"keeper,omitempty"`
 }
 
 // NodeStats is what a node says of itself in a heartbeat.
@@ -144,6 +146,10 @@ type Node struct {
 // The map holds its labels as label.OfNode has them, so that all who read them compare alike.
 func (m *Map) PutNode(record NodeRecord, now time.Duration) {
 	n := m.nodeEntry(record.ID)
+	if n.recorded && n.Keeper != record.Keeper {
+		// A recovery can forget a node, and an earlier term have left its ID here.
+		m.KeepNodes(func(id NodeID) bool { return id != record.ID })
+	}
 	n.NodeRecord = record
 	n.Labels = label.OfNode(record.Labels, record.Addr)
 	if n.recorded {
@@ -151,10 +157,17 @@ func (m *Map) PutNode(record NodeRecord, now time.Duration) {
 	}
 	n.recorded = true
 	n.HeardAt = now
-	i, _ := slices.BinarySearchFunc(m.recorded, n.ID, func(n *Node, id NodeID) int {
+	m.recorded = withNode(m.recorded, n)
+	if !n.Keeper {
+		m.storing = withNode(m.storing, n)
+	}
+}
+
+func withNode(sorted []*Node, n *Node) []*Node {
+	i, _ := slices.BinarySearchFunc(sorted, n.ID, func(n *Node, id NodeID) int {
 		return cmp.Compare(n.ID, id)
 	})
-	m.recorded = slices.Insert(m.recorded, i, n)
+	return slices.Insert(sorted, i, n)
 }
 
 // KeepNodes forgets the records of the nodes for which keep is false. After a recovery, the
@@ -164,6 +177,7 @@ func (m *Map) KeepNodes(keep func(NodeID) bool) {
 		n.recorded = keep(n.ID)
 		return !n.recorded
 	})
+	m.storing = slices.DeleteFunc(m.storing, func(n *Node) bool { return !n.recorded })
 }
 
 // Heartbeat takes a node's heartbeat, which is fresh if the node knew this term's fence when it
@@ -207,8 +221,12 @@ func (m *Map) Node(id NodeID) *Node {
 	return nil
 }
 
-// Nodes returns every node, removed ones too, in order of ID. The slice is the map's own.
-func (m *Map) Nodes() []*Node { return m.recorded }
+// Nodes returns every storage node, removed ones too, in order of ID. The slice is the map's own.
+// It leaves out the keepers, so that whatever places or counts data never sees one.
+func (m *Map) Nodes() []*Node { return m.storing }
+
+// NodesAndKeepers is Nodes with the keepers.
+func (m *Map) NodesAndKeepers() []*Node { return m.recorded }
 
 // VotersBehind counts the voters that ranges have on n, and cannot yet commit with. A new leader
 // takes a second to report one as pending, so the node's own count of replicas is compared too.

@@ -24,8 +24,11 @@ func declare(a protocol.Abilities) Declared {
 const impliedByIncarnation = protocol.Incarnates | protocol.Notarizes | protocol.FollowsFormat |
 	protocol.SearchesLocks | protocol.GuardsClientGo
 
-// Can says whether the node has an ability. A record that comes from the roll has no incarnation.
-func (r Record) Can(ability protocol.Abilities) bool {
+// Can says whether the node has an ability.
+func (r Record) Can(ability protocol.Abilities) bool { return r.Abilities().Has(ability) }
+
+// Abilities are all that the node has. A record that comes from the roll has no incarnation.
+func (r Record) Abilities() protocol.Abilities {
 	has := r.Others
 	if r.HasAll {
 		has |= protocol.AllAbilities
@@ -33,5 +36,5 @@ func (r Record) Can(ability protocol.Abilities) bool {
 	if has == 0 && r.Incarnations.Incarnation.Run != 0 {
 		has = impliedByIncarnation
 	}
-	return has.Has(ability)
+	return has
 }

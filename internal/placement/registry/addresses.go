@@ -23,12 +23,15 @@ func (t *Table) mayTakeAddr(j Joiner, occupant Record) bool {
 		cameLater := occupant.HeardIn == t.Generation && occupant.ID > j.ID
 		return cameLater && j.mayHoldKeys()
 	}
-	return j.mayHoldKeys() || slices.Contains(known.Record.PastAddrs, j.Addr)
+	return j.mayHoldKeys() || j.IsKeeper() || slices.Contains(known.Record.PastAddrs, j.Addr)
 }
 
 // standsInFor says whether j, on an empty disk, replaces the holder of its address. A new node goes
 // by the list of nodes, and so may name one from which the holder has taken that address.
 func (t Nodes) standsInFor(j Joiner, holder rangemap.NodeID) bool {
+	if j.IsKeeper() {
+		return t[j.ID] == nil && t[holder].Record.Keeper // No list that it could read has keepers.
+	}
 	if known := t[j.ID]; known != nil && j.mayHoldKeys() && known.Record.Addr != j.Addr {
 		return false // It goes on naming the node that it once replaced, at another address.
 	}

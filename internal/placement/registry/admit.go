@@ -62,6 +62,9 @@ func JoinerOf(caller trust.Caller, store *metapb.Store) (Joiner, error) {
 	return j, nil
 }
 
+// IsKeeper says that the node holds the roll and no data.
+func (j Joiner) IsKeeper() bool { return j.Abilities.Has(protocol.HoldsNoData) }
+
 // mayHoldKeys is false for a node that has only taken its ID so far. That has had no incarnation,
 // and holds no keys, unless it has laid some out.
 func (j Joiner) mayHoldKeys() bool {
@@ -164,10 +167,15 @@ func (t *Table) Admit(
 	}
 	if t.Nodes[j.ID] == nil {
 		record.Newcomer = t.needsVetting(j)
+		record.Keeper = j.IsKeeper()
 	}
 	if err := t.checkNotInherited(j); err != nil {
 		t.noteInherited(j.ID)
 		return nil, err
+	}
+	if t.Nodes[j.ID] != nil && !record.GoneForGood() && record.Keeper != j.IsKeeper() {
+		return nil, fmt.Errorf("%w: node %d cannot change between a keeper and a storage node: "+
+			"start it with an empty directory", errRefused, j.ID)
 	}
 	if err := j.checkDescription(record); err != nil {
 		return nil, err

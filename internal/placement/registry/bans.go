@@ -30,6 +30,9 @@ func (t *Table) BannedRecords(*rangemap.Map) (changed []Record, _ error) {
 	for id, node := range t.Nodes {
 		record := node.Record
 		accuser := accusers[id]
+		if record.Keeper {
+			accuser = 0 // It is on no muster, and has no range to serve.
+		}
 		node.Accuser = 0
 		switch {
 		case record.GoneForGood():

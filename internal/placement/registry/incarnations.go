@@ -82,8 +82,12 @@ func (t *Table) applyIncarnationClaim(
 	claimed := j.Claim.Incarnation
 	recorded := record.Incarnations.Incarnation
 	switch {
-	case claimed.Run == 0:
-		// TiKV has no incarnations.
+	case record.Keeper && record.Addr != j.Addr && record.Addr != "" && t.heardLately(m, j.ID):
+		return t.refuseRival(j.ID, "keeper %d is still running at %s, so the process at %s waits: "+
+			"if it was started on a copy of that keeper's directory, stop it",
+			j.ID, record.Addr, j.Addr)
+	case claimed.Run == 0 || record.Keeper:
+		// TiKV has no incarnations. A keeper names its run only for the probe of its address.
 	case !j.Claim.AsksForGrant() && recorded.Supersedes(claimed):
 		return fmt.Errorf("%w: another process has since started as node %d", errRefused, j.ID)
 	case !j.Claim.AsksForGrant():

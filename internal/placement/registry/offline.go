@@ -122,7 +122,8 @@ func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, muster 
 		if !strings.HasPrefix(key, KeyPrefix) || DecodeRecord(records, key, &record) != nil {
 			continue
 		}
-		if muster.Excludes(record.ID) && !record.GoneForGood() && record.BannedBy == 0 {
+		isLetIn := !record.GoneForGood() && record.BannedBy == 0
+		if muster.Excludes(record.ID) && isLetIn && !record.Keeper {
 			record.BannedBy = accuser
 			records[key], _ = json.Marshal(record) // A record always encodes.
 		}

@@ -1,5 +1,5 @@
-// Package coordinatorcmd is the command line of `meridian`. It wires up a member in serve.go and a
-// relay in relay.go. The operator's commands are in package cli.
+// Package coordinatorcmd is the command line of `meridian`. It wires up a member in serve.go, a
+// relay in relay.go and a keeper in keeper.go. The operator's commands are in package cli.
 package coordinatorcmd
 
 import (
@@ -19,6 +19,8 @@ const description = "Meridian hands out the timestamps of a distributed database
 type root struct {
 	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
 	Relay relayCmd `cmd:"" group:"Run a cluster" help:"Run a stateless frontend, for more gateways."`
+
+	Keeper keeperCmd `cmd:"" group:"Run a cluster" help:"Run a keeper of the roll, for a cluster without meridian-store."`
 
 	cli.Commands
 	program.VersionFlag

@@ -17,8 +17,9 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/rollkeeper"
 	"github.com/ledgerline/meridian/internal/seats"
-	"github.com/ledgerline/meridian/internal/store/rollkeeper"
+	"github.com/ledgerline/meridian/internal/store/keeperdisk"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -55,14 +56,16 @@ func startProcess(home Machine, cluster, node uint64) *process {
 	p.bootDir = filepath.Join(os.TempDir(), "meridian-keeper-"+rand.Text())
 	host := home.Dialer.Machine
 	keeper := rollkeeper.New(home.Dialer.Identity,
-		&machine.Machine{Now: host.Now, Wall: host.Wall, BootDir: p.bootDir}, whose)
+		&machine.Machine{Now: host.Now, Wall: host.Wall, BootDir: p.bootDir})
 	mux := http.NewServeMux()
 	keeper.Handle(mux)
 	p.web = port.NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		p.openDisk.Do(func() {
 			// If this fails, the keeper tells its callers that it has no disk.
 			p.disk, _ = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: hushed{}})
-			keeper.Use(p.disk)
+			if p.disk != nil {
+				keeper.Use(keeperdisk.Disk{DB: p.disk, Whose: whose})
+			}
 		})
 		mux.ServeHTTP(w, r)
 	}))

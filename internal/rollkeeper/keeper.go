@@ -1,5 +1,5 @@
-// Package rollkeeper is a storage node's part in the roll (package roll): it stores what the leader
-// offers, and promises a recovery to store no more.
+// Package rollkeeper is a keeper's part in the roll (package roll): it stores what the leader
+// offers, and promises a recovery to store no more. `meridian-store` and `meridian keeper` run it.
 //
 // It needs only the node's disk. So a node keeps the roll before it has joined, which it may be
 // unable to do until the roll has been renewed.
@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -24,14 +22,32 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// KeyPrefix begins the keeper's keys in the node's database.
-const KeyPrefix = 'k'
-
 // The values are JSON. The records are apart from the header, since they change less often.
-var (
-	headerKey  = []byte{KeyPrefix, 'h'}
-	recordsKey = []byte{KeyPrefix, 'r'}
+const (
+	headerKey  = "kh"
+	recordsKey = "kr"
 )
+
+// Disk is where a keeper stores. All its keys begin with 'k'.
+type Disk interface {
+	// Owner is zero until the node has an ID.
+	Owner() pdext.Addressee
+	// Get returns nil if there is no such key.
+	Get(key string) ([]byte, error)
+	// Sync writes all the values or none, and returns once they would outlast a power cut.
+	Sync(Batch) error
+}
+
+// Batch has values by their keys.
+type Batch map[string][]byte
+
+// Records returns the roll's records, or nil if the batch leaves them as they are.
+func (b Batch) Records() (records map[string][]byte, err error) {
+	if encoded := b[recordsKey]; encoded != nil {
+		err = json.Unmarshal(encoded, &records)
+	}
+	return records, err
+}
 
 // header is all that a keeper stores but the roll's records.
 type header struct {
@@ -43,35 +59,31 @@ type header struct {
 type Keeper struct {
 	identity *trust.Identity
 	machine  *machine.Machine
-	// whose reads which node a database belongs to.
-	whose func(*pebble.DB) pdext.Addressee
 
 	mu sync.Mutex
-	// db is nil unless it is open. It has had its roll since storedAt at the latest.
-	db       *pebble.DB
+	// disk is nil unless it is open. It has had its roll since storedAt at the latest.
+	disk     Disk
 	storedAt time.Duration
-	// marker is nil until a call has needed it since db was opened.
+	// marker is nil until a call has needed it since disk was opened.
 	marker *marker
 	// warnedOf is the last leader whose log was found to have lost entries.
 	warnedOf leadership.Fence
 }
 
 // New returns a keeper that has no disk yet.
-func New(
-	identity *trust.Identity, m *machine.Machine, whose func(*pebble.DB) pdext.Addressee,
-) *Keeper {
-	return &Keeper{identity: identity, machine: m, whose: whose}
+func New(identity *trust.Identity, m *machine.Machine) *Keeper {
+	return &Keeper{identity: identity, machine: m}
 }
 
-// Use gives the keeper an open database, or takes it away if db is nil.
-func (k *Keeper) Use(db *pebble.DB) {
+// Use gives the keeper an open disk, or takes it away if that is nil.
+func (k *Keeper) Use(disk Disk) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.marker != nil {
 		_ = k.marker.file.Close() // It is in memory, so nothing can be lost.
 		k.marker = nil
 	}
-	k.db = db
+	k.disk = disk
 	k.storedAt = k.machine.Now()
 }
 
@@ -124,13 +136,13 @@ func (k *Keeper) take(offer pdext.Offer) (roll.Answer, error) {
 // store stores a roll if it may, and has the records for it.
 func (k *Keeper) store(offer pdext.Offer) (roll.Answer, error) {
 	if offer.Signed == nil {
-		return k.update(offer.Addressee, func(*header, *pebble.Batch) error { return nil })
+		return k.update(offer.Addressee, func(*header, Batch) error { return nil })
 	}
 	offered, err := pdext.OpenRoll(k.identity, offer.Signed)
 	if err != nil {
 		return roll.Answer{}, err
 	}
-	return k.update(offer.Addressee, func(h *header, batch *pebble.Batch) error {
+	return k.update(offer.Addressee, func(h *header, batch Batch) error {
 		held := k.marker.holding
 		k.warnOfLoss(held, offered)
 		isLost := k.marker.exposes(h.Holding) && offered.Version == held.Version
@@ -174,8 +186,8 @@ func (k *Keeper) promise(p pdext.Promise) (roll.Answer, error) {
 }
 
 // promising returns the change that makes a promise.
-func promising(generation uint64) func(*header, *pebble.Batch) error {
-	return func(h *header, batch *pebble.Batch) error {
+func promising(generation uint64) func(*header, Batch) error {
+	return func(h *header, batch Batch) error {
 		if generation <= h.Promised {
 			return nil
 		}
@@ -186,7 +198,7 @@ func promising(generation uint64) func(*header, *pebble.Batch) error {
 
 // update syncs whatever change adds to the batch, and answers with what change has left.
 func (k *Keeper) update(
-	to pdext.Addressee, change func(*header, *pebble.Batch) error,
+	to pdext.Addressee, change func(*header, Batch) error,
 ) (roll.Answer, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -212,7 +224,7 @@ func (k *Keeper) load() (self pdext.Addressee, h header, err error) {
 	if err := k.get(headerKey, &h); err != nil {
 		return self, h, err
 	}
-	self = k.whose(k.db)
+	self = k.disk.Owner()
 	if self.Node == 0 {
 		return self, h, nil
 	}
@@ -227,12 +239,11 @@ func (k *Keeper) load() (self pdext.Addressee, h header, err error) {
 }
 
 // write syncs a change, and then moves the marker. The caller holds mu.
-func (k *Keeper) write(h *header, change func(*header, *pebble.Batch) error) error {
-	batch := k.db.NewBatch()
-	defer batch.Close()
+func (k *Keeper) write(h *header, change func(*header, Batch) error) error {
+	batch := Batch{}
 	err := change(h, batch)
-	if err == nil && !batch.Empty() {
-		err = batch.Commit(pebble.Sync)
+	if err == nil && len(batch) > 0 {
+		err = k.disk.Sync(batch)
 	}
 	if err != nil {
 		return err
@@ -255,23 +266,18 @@ func (k *Keeper) Kept() (*pdext.KeptRoll, error) {
 }
 
 // get leaves into as it is if there is no such key.
-func (k *Keeper) get(key []byte, into any) error {
-	if k.db == nil {
+func (k *Keeper) get(key string, into any) error {
+	if k.disk == nil {
 		return errors.New("the disk is not open yet: try again")
 	}
-	value, closer, err := k.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	value, err := k.disk.Get(key)
+	if err != nil || value == nil {
 		return err
 	}
-	return errors.Join(json.Unmarshal(value, into), closer.Close())
+	return json.Unmarshal(value, into)
 }
 
-func set(batch *pebble.Batch, key []byte, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return batch.Set(key, encoded, nil)
+func set(batch Batch, key string, value any) (err error) {
+	batch[key], err = json.Marshal(value)
+	return err
 }

@@ -1,4 +1,4 @@
-package rollkeeper
+package rollkeeper_test
 
 import (
 	"bytes"
@@ -14,6 +14,8 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/rollkeeper"
+	"github.com/ledgerline/meridian/internal/store/keeperdisk"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
 )
@@ -24,20 +26,20 @@ var (
 )
 
 type node struct {
-	*Keeper
+	*rollkeeper.Keeper
 	t         *testing.T
 	authority trusttest.Authority
 	fs        *vfs.MemFS
+	host      *machine.Machine
 	// exclusions go into the rolls that it is offered.
 	exclusions roll.Exclusions
 }
 
 func newNode(t *testing.T) *node {
 	n := &node{t: t, authority: trusttest.New(t), fs: vfs.NewCrashableMem()}
-	host := machine.Real()
-	host.BootDir = t.TempDir()
-	n.Keeper = New(n.authority.Identity(trust.Store, "store1"), host,
-		func(*pebble.DB) pdext.Addressee { return self })
+	n.host = machine.Real()
+	n.host.BootDir = t.TempDir()
+	n.Keeper = rollkeeper.New(n.authority.Identity(trust.Store, "store1"), n.host)
 	n.cutPower()
 	return n
 }
@@ -50,7 +52,7 @@ func (n *node) cutPower() {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { db.Close() })
-	n.Use(db)
+	n.Use(keeperdisk.Disk{DB: db, Whose: func(*pebble.DB) pdext.Addressee { return self }})
 }
 
 func (n *node) put(as trust.Role, path string, body any) (holding roll.Holding, status int) {
@@ -159,7 +161,7 @@ func TestAKeeperOnAnOldDiskIsBoundByWhatItForgot(t *testing.T) {
 	n.put(trust.Admin, pdext.PromisePath, pdext.Promise{Addressee: self, Generation: 3})
 	putBack()
 	n.mustHold(5, n.offer(trust.Member, 1, 8), "after a promise that it forgot")
-	n.machine.BootDir = t.TempDir()
+	n.host.BootDir = t.TempDir()
 	n.cutPower()
 	n.mustHold(5, n.offer(trust.Member, 1, 8), "after that and a reboot")
 	n.mustHold(1, n.offer(trust.Member, 3, 1), "in the generation that it has promised")

@@ -1,0 +1,59 @@
+package health
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
+)
+
+// Keeper is a node that holds the roll and no data: a `meridian keeper`.
+type Keeper struct {
+	ID    rangemap.NodeID `json:"id"`
+	State planner.Cause   `json:"state"`
+	// IsFailing says that it does not store the rolls that it is sent.
+	IsFailing bool `json:"failing,omitempty"`
+}
+
+// keepersAmong leaves out those that were removed.
+func keepersAmong(nodes []placement.Node) (keepers []Keeper) {
+	for _, n := range nodes {
+		if n.Keeper && n.State != rangemap.Removed {
+			state := availability.KeeperState(n.NodeRecord, n.Silence)
+			keepers = append(keepers, Keeper{n.ID, state, n.FailsAsKeeper})
+		}
+	}
+	return keepers
+}
+
+func (o *Overview) keepers() []Keeper {
+	if o.Census == nil {
+		return nil
+	}
+	return o.Census.Keepers
+}
+
+func keepersAway(o *Overview, _ time.Time) string {
+	var away []rangemap.NodeID
+	for _, k := range o.keepers() {
+		if availability.IsAway(k.State) || k.IsFailing {
+			away = append(away, k.ID)
+		}
+	}
+	return about("keeper", away, "the leader does not hear %s, or cannot store the roll there")
+}
+
+func keepersTooFew(o *Overview, _ time.Time) string {
+	keepers := o.keepers()
+	if len(keepers) == 0 || len(keepers) >= roll.MinKeepers ||
+		o.Census.RollKeepers >= roll.MinKeepers {
+		return ""
+	}
+	if o.Census.RollKeepers == 0 {
+		return "the cluster has no roll until it has three keepers"
+	}
+	return "fewer than three nodes keep the roll, so the loss of one could stop timestamps"
+}
