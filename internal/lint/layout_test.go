@@ -52,7 +52,7 @@ var (
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",
 			"internal/api/pdhttp", "internal/api/query", "internal/api/router",
 			"internal/api/words", "internal/api/gateways"},
-		{"internal/rawkeys", "internal/cmdline"},
+		{"internal/rawkeys", "internal/cmdline", "internal/agent"},
 		{"internal/cli"},
 		{"internal/program"},
 		{"internal/lab"},

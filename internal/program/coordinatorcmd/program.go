@@ -1,5 +1,6 @@
 // Package coordinatorcmd is the command line of `meridian`. It wires up a member in serve.go, a
-// relay in relay.go and a keeper in keeper.go. The operator's commands are in package cli.
+// relay in relay.go, a keeper in keeper.go and an agent in agent.go. The operator's commands are in
+// package cli.
 package coordinatorcmd
 
 import (
@@ -19,6 +20,7 @@ const description = "Meridian hands out the timestamps of a distributed database
 type root struct {
 	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
 	Relay relayCmd `cmd:"" group:"Run a cluster" help:"Run a stateless frontend, for more gateways."`
+	Agent agentCmd `cmd:"" group:"Run a cluster" help:"Serve the gateways of this machine, in any language."`
 
 	Keeper keeperCmd `cmd:"" group:"Run a cluster" help:"Run a keeper of the roll, for a cluster without meridian-store."`
 
