@@ -594,6 +594,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 ## What operators are told
 
 - [dashboard-shows-stale-state](dashboard-shows-stale-state.md): the dashboard showed its last knowledge as the present.
+- [drain-dated-too-early](drain-dated-too-early.md): a drain that began just after another node's death waited 5 minutes for that node.
 - [drain-that-barely-fits](drain-that-barely-fits.md): a drain was accepted whose last replicas found no room.
 - [healthy-beside-ailing-server](healthy-beside-ailing-server.md): `status` said HEALTHY beside a relay's or storage node's full log, or refused certificate.
 - [nodes-blamed-for-slow-member](nodes-blamed-for-slow-member.md): `status` blamed the storage nodes for a member's slow syncs.

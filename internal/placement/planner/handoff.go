@@ -166,7 +166,7 @@ func (p *Planner) handOverNode(n *node) NodeHandoff {
 		h.Silence = silence
 	}
 	if n.State == rangemap.Draining && n.drainingSince != longAgo {
-		h.DrainingFor = p.now - n.drainingSince
+		h.DrainingFor = max(p.now-n.drainingSince, 0)
 	}
 	if n.hotSince != 0 {
 		h.HotFor = p.now - n.hotSince

@@ -205,7 +205,11 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 		n.trouble = n.troubleBesideSlowness(now, repairWait)
 	}
 	if n.State == rangemap.Draining && n.surveyedState != rangemap.Draining {
+		// Between rounds, now is the last round's time, and a node that has died was heard later.
 		n.drainingSince = now
+		for _, other := range t.all {
+			n.drainingSince = max(n.drainingSince, other.HeardAt)
+		}
 	}
 	relabelled := n.rack != nil && !maps.Equal(n.Labels, n.surveyedLabels)
 	if relabelled || n.rack == nil {
