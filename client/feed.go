@@ -231,11 +231,17 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 	return nil
 }
 
+// takeSaved waits for the file once, and does without it if its disk hangs.
 func (f *feed) takeSaved(follower *routefeed.Follower) {
-	if f.saved != nil {
-		follower.UseSaved(<-f.saved)
-		f.saved = nil
+	if f.saved == nil {
+		return
 	}
+	select {
+	case saved := <-f.saved:
+		follower.UseSaved(saved)
+	case <-time.After(feedTimeout):
+	}
+	f.saved = nil
 }
 
 // ask repeats a request for as long as the server is busy, up to feedQuiet. Another server would be

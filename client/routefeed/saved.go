@@ -34,7 +34,8 @@ func SavedStrings(from io.Reader, maxBytes int) iter.Seq[[]byte] {
 		in := bufio.NewReaderSize(from, fetchBytes)
 		for room := maxBytes; room > 0; {
 			size, err := binary.ReadUvarint(in)
-			if err != nil || size > maxBlockBytes {
+			// A power cut can leave a file full of zeros, and no string is empty.
+			if err != nil || size == 0 || size > maxBlockBytes {
 				return
 			}
 			encoded := make([]byte, size)

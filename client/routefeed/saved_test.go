@@ -209,6 +209,13 @@ func TestTheLogOfChangesKeepsItsLatestWithinItsBound(t *testing.T) {
 	}
 }
 
+func TestAFileOfZerosIsNotReadToItsEnd(t *testing.T) {
+	zeros := bytes.NewReader(make([]byte, 1<<20))
+	if parts := slices.Collect(SavedStrings(zeros, math.MaxInt)); len(parts) > 0 {
+		t.Errorf("it has %d strings", len(parts))
+	}
+}
+
 func FuzzSavedEditionAndItsChanges(f *testing.F) {
 	c := newCluster(600)
 	var file bytes.Buffer
