@@ -182,7 +182,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: Since a recovery or a restore, deletions wait for an operator.
+          summary: Since a recovery, a restore or moving in, deletions wait for an operator.
           runbook: docs/runbooks.md#meridiandeletionsheld
       - alert: MeridianCertificateExpiring
         expr: >-

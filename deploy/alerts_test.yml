@@ -248,7 +248,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations:
-              summary: Since a recovery or a restore, deletions wait for an operator.
+              summary: Since a recovery, a restore or moving in, deletions wait for an operator.
               runbook: docs/runbooks.md#meridiandeletionsheld
   - name: gateways wait, though no frontend holds their requests
     interval: 1m

@@ -66,5 +66,9 @@ func (c initCmd) Run(ctx context.Context) error {
 		if origin.ID != 0 {
 			fmt.Printf("Its IDs are above %d.\n", origin.ID)
 		}
+		if origin != (leadership.Origin{}) && !f.Existed {
+			fmt.Println("No extra replica or old version is deleted yet. Once the storage nodes " +
+				"are in, set the rules and the holds, and run `meridian resume --deletions`.")
+		}
 	})
 }

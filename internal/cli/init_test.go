@@ -49,4 +49,10 @@ func TestANewClusterBeginsAboveAnotherOracle(t *testing.T) {
 		floor = timestamp.Timestamp(got)
 		restart((*cluster.Node).Stop)
 	}
+	const held = "no old version or extra replica is deleted"
+	s.until(0, "gc", held)
+	s.until(0, "resume --deletions --yes", "")
+	if said := s.until(0, "gc", ""); strings.Contains(said, held) {
+		t.Errorf("after the operator has agreed: %s", said)
+	}
 }

@@ -31,7 +31,7 @@ func (c pauseCmd) Run(ctx context.Context) error {
 type resumeCmd struct {
 	// Deletions is off because the end of a pause must not pass for a check of the rules. There is
 	// no gain to measure. See journal/bugs/recovery-deletes-by-older-rules.md.
-	Deletions bool `help:"Instead of ending a pause, agree that the rules, the lifetime and the holds are right after a recovery or a restore. Old versions and extra replicas are then deleted again."`
+	Deletions bool `help:"Instead of ending a pause, agree that the rules, the lifetime and the holds are right after a recovery, a restore or moving in. Old versions and extra replicas are then deleted again."`
 	operatorFlags
 	yesFlag
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/roll"
@@ -15,18 +16,19 @@ import (
 // A recovery or a restore may begin from a state that lacks the latest rules, lifetime or holds.
 // What those protect could not be brought back once it is deleted. So such a generation holds all
 // deletions until an operator agrees: the safe point stays, no version is collected, and no range
-// is cut down to its rule. Repairs and other moves go on, since they keep a range's count.
+// is cut down to its rule. Repairs and other moves go on, since they keep a range's count. A
+// cluster that has taken over another coordinator's database begins in the same way.
 //
 // To tell whether a state lacks any, each roll has a digest of these protections, and nobody is
 // told that one is set before a settled roll has it.
 
 // deletionsHeldKey exists for as long as that wait lasts. A later recovery inherits it.
-const deletionsHeldKey = recordPrefix + "deletions-held"
+const deletionsHeldKey = leadership.DeletionsHeldKey
 
 // These tell an operator of that wait.
 const (
-	DeletionsHeldProblem = "no old version or extra replica is deleted, because a recovery or a " +
-		"restore may have lost the latest rules, lifetime or holds"
+	DeletionsHeldProblem = "no old version or extra replica is deleted, because a recovery, a " +
+		"restore or moving in may have lost the latest rules, lifetime or holds"
 	DeletionsHeldRemedy = "check `meridian rule` and `meridian gc`, set again what is missing, " +
 		"and then run `meridian resume --deletions`"
 )

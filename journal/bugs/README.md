@@ -413,6 +413,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [move-in-pause-ignores-inner-rule](move-in-pause-ignores-inner-rule.md): in a pause, `range move` copies a rule's keys to a node that it excludes.
 - [move-misreported](move-misreported.md): `range move` and `range split` misjudge how their move ended.
 - [move-replaces-wrong-replica](move-replaces-wrong-replica.md): `range move` drops another replica than the one named, and breaks a hard spread.
+- [moving-in-cuts-ranges-down](moving-in-cuts-ranges-down.md): a database that moved in lost two of its five replicas.
 - [named-leaver-breaks-spread](named-leaver-breaks-spread.md): a lowered rule drops the only replica in a zone.
 - [one-machine](one-machine.md): without labels, most of a range's replicas could share a machine.
 - [last-voter-keeps-old-route](last-voter-keeps-old-route.md): a range that shrank to one replica kept its old route.
@@ -443,6 +444,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [detour-stranded-member](detour-stranded-member.md): one member that was cut off starved a Router behind a relay.
 - [false-overload](false-overload.md): our client says that it is overloaded while few calls wait.
 - [feed-stays-off](feed-stays-off.md): the route feed keeps asking two dead servers in turn, while the leader is in reach.
+- [feed-waits-for-hung-file](feed-waits-for-hung-file.md): the route feed never started if its saved file could not be read.
 - [finalized-behind-a-relay](finalized-behind-a-relay.md): finalizing makes a gateway ban its honest relay.
 - [forgotten-connections-stall-gateway](forgotten-connections-stall-gateway.md): a firewall forgot a gateway's connections, and 15 s later its timestamps stopped for 9.5 s.
 - [stale-udp-flow-is-never-left](stale-udp-flow-is-never-left.md): a member moved behind its address, and its callers kept to TCP for good.

@@ -25,6 +25,9 @@ const (
 	// LeadKey is the key of a number of milliseconds, for as long as the group's clock may be that
 	// far ahead of the wall clocks because of its Origin.
 	LeadKey = "founding/lead-ms"
+	// DeletionsHeldKey exists until an operator has agreed that the rules and the holds are right
+	// (placement/deletions.go). A database that moves in has left those with its old coordinator.
+	DeletionsHeldKey = "placement/deletions-held"
 	// MaxLead is how far a floor may be ahead of the wall clocks. More is likelier to be a slip,
 	// which could never be taken back, than an oracle that had really got so far.
 	MaxLead = time.Hour
@@ -81,6 +84,9 @@ func (s State) withLead(walls []int64) (shifted []int64) {
 // applyTo returns a founding state that begins at this origin. wallMillis is the time that most of
 // the members' wall clocks have reached.
 func (o Origin) applyTo(s State, wallMillis int64) (State, error) {
+	if o != (Origin{}) {
+		s = s.withRecords(map[string][]byte{DeletionsHeldKey: encode(true)})
+	}
 	o.LeadMillis = max(o.Timestamp.Millis()-wallMillis, 0)
 	if o.LeadMillis > MaxLead.Milliseconds() {
 		const layout = "2006-01-02 15:04:05 UTC"

@@ -53,6 +53,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestEveryLogHasACeilingAboveTheFloor",
 			"ceiling is below the floor",
 		},
+		"deleting by the default rule after moving in": {
+			[]mutant.Edit{{
+				File: leadership + "origin.go",
+				Old:  "if o != (Origin{}) {",
+				New:  "if false {",
+			}},
+			"TestOnlyAClusterThatTakesOverADatabaseBeginsWithDeletionsHeld",
+			"deletions are held: false",
+		},
 		"forgetting the lead of the old oracle": {
 			[]mutant.Edit{{
 				File: leadership + "origin.go",

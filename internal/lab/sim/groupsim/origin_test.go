@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
 )
 
 // playFromFloor founds a cluster above another oracle, which was ahead of the clocks by lead. The
@@ -141,6 +142,18 @@ func TestAFloorFarAheadOfMostClocksIsRefused(t *testing.T) {
 			t.Errorf("the founding ends with %v", err)
 		}
 	})
+}
+
+func TestOnlyAClusterThatTakesOverADatabaseBeginsWithDeletionsHeld(t *testing.T) {
+	for _, origin := range []leadership.Origin{{}, {Timestamp: 7}, {ID: 7}, {Cluster: 7}} {
+		s := scene{New(1, 3), t}
+		s.Origin = origin
+		s.mustServe(5 * time.Second)
+		isHeld := placement.HoldsDeletions(s.Leader().node.State().Records)
+		if isHeld != (origin != leadership.Origin{}) {
+			t.Errorf("from %+v, deletions are held: %v", origin, isHeld)
+		}
+	}
 }
 
 // The clock starts in the floor's own millisecond, so only the ceiling is above it from the start.
