@@ -23,7 +23,7 @@ var (
 	cores = []string{
 		"internal/tso/oracle", "client/batch", "internal/consensus/leadership",
 		"internal/placement/rangemap", "internal/placement/planner",
-		"internal/placement/label", "internal/placement/guidance",
+		"internal/placement/label", "internal/placement/guidance", "internal/placement/leadhint",
 		"client/routefeed", "internal/placement/routepager",
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",

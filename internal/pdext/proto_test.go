@@ -120,6 +120,7 @@ func extendedMessages() []any {
 		protocol.PackConfirmation(nil, nil),
 		protocol.PackDigest(nil, 1, new(rangemap.Digest)),
 		protocol.PackItems(nil, 1, new(rangemap.Itemized)),
+		protocol.PackUnheard(nil, 1, nil),
 		&unconfirmed,
 		&demand, toPin, pinned,
 	}

@@ -46,14 +46,14 @@ func (m *lockedMap) besideLookups(use func(*rangemap.Map)) {
 }
 
 // readRoutes calls read without the map lock. It may use only the map's At, Before, Range and Scan,
-// and the ID and address of a Node.
+// the ID and address of a Node, and the nodes' records.
 func (m *lockedMap) readRoutes(read func(*rangemap.Map)) {
 	m.routesMu.RLock()
 	defer m.routesMu.RUnlock()
 	read(m.ranges)
 }
 
-// readChanges is readRoutes for a reader that also uses AppendRoutes, or the nodes' records.
+// readChanges is readRoutes for a reader that also uses AppendRoutes.
 func (m *lockedMap) readChanges(read func(*rangemap.Map)) {
 	m.syncMu.Lock()
 	defer m.syncMu.Unlock()

@@ -179,6 +179,7 @@ func (d *draft) fill(
 			buffer = append(buffer, fastlane.NoRoute)
 			continue
 		}
+		rr.hints.apply(&r)
 		longer := appendRoute(buffer, m, &r)
 		if len(longer)-start > fastlane.MaxLookupAnswer {
 			break

@@ -29,7 +29,9 @@ const (
 
 // pinsRecord keeps pinsKey in step with the table of leases.
 type pinsRecord struct {
-	// mu is held while the record changes or a lease is renewed. It is taken before the map lock.
+	// mu is held while the record changes or a lease is renewed. It is taken before the map's
+	// locks. Its holder may change the table within readRoutes, since every other user of the table
+	// is about to change a route, and so shuts out the readers. No pin waits for the map lock.
 	mu sync.Mutex
 	// logged is the record's value, or nil if there is none.
 	logged any
@@ -79,7 +81,7 @@ func (l *Leader) PinRoutes(
 		granted.Lease = pdext.PinLease{Fence: l.fence, Number: lease.Number}
 		granted.EndsMillis = lease.EndsMillis
 		for i, asked := range routes {
-			r, isKnown := m.Range(asked.ID)
+			r, isKnown := m.Stored(asked.ID)
 			isCurrent := isKnown && (upToDate || r.Fresh) && r.Epoch == asked.Epoch
 			if isCurrent && table.MayPin(node, &r) {
 				granted.IsPinned[i] = true
@@ -101,7 +103,7 @@ func (l *Leader) checkMayPin(ctx context.Context, id rangemap.NodeID) (err error
 	if l.member.FormatLevel() < pdext.PinsLevel {
 		return fmt.Errorf("%w: no route is pinned before the upgrade is finalized", ErrRefused)
 	}
-	l.ranges.besideLookups(func(*rangemap.Map) {
+	l.ranges.readRoutes(func(*rangemap.Map) {
 		if node := l.nodes[id]; node == nil || node.Record.Gone() {
 			err = registry.NoSuchNode(id)
 		} else {
@@ -116,7 +118,7 @@ func (l *Leader) withPinsLogged(use func(*rangemap.Map)) error {
 	l.pinsRecord.mu.Lock()
 	defer l.pinsRecord.mu.Unlock()
 	var value any
-	l.ranges.besideLookups(func(m *rangemap.Map) {
+	l.ranges.readRoutes(func(m *rangemap.Map) {
 		use(m)
 		value = pinsValue(&l.corroboration.pins)
 	})

@@ -95,6 +95,7 @@ func (l *Leader) takeServing(id rangemap.NodeID, lists *protocol.Serving, digest
 		}
 		heard.sessions = l.sessions.open(id)
 		l.serving[id] = heard
+		l.hints.take(id, heard.Evidence, heard.at)
 		node.Lists = heard.Serving
 		node.KeepsNoLists = heard.Unsupported
 		return nil

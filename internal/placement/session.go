@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -54,6 +56,8 @@ type Session struct {
 	// heldReceipt is sent at receiptDue, which is otherwise nil. Both belong to the caller of Next.
 	heldReceipt uint64
 	receiptDue  <-chan time.Time
+	// unheardLists paces the calls of TakeUnheard.
+	unheardLists *rate.Limiter
 	// ctx is cancelled when the term ends, by Close, or with the cause ErrReportAgain.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -66,6 +70,8 @@ func (l *Leader) OpenSession(caller trust.Caller) *Session {
 		caller: caller,
 		inbox:  newInbox(),
 		outbox: make(chan *Message, outboxSize),
+
+		unheardLists: rate.NewLimiter(unheardListsPerS, unheardListsPerS),
 	}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
 	return s

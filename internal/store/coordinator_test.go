@@ -66,6 +66,7 @@ type fakeCoordinator struct {
 	stats   map[uint64]*pdpb.StoreStats
 	known   map[uint64]leadership.Fence
 	ranges  map[uint64]route
+	unheard map[uint64]rangemap.Unheard
 	streams map[chan *pdpb.RegionHeartbeatResponse]bool
 
 	// rebuildTime is what it tells a node that registers.
@@ -95,6 +96,7 @@ func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
 		stats:   map[uint64]*pdpb.StoreStats{},
 		known:   map[uint64]leadership.Fence{},
 		ranges:  map[uint64]route{},
+		unheard: map[uint64]rangemap.Unheard{},
 		streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
 
 		formatLevel: version.MaxFormatLevel,
@@ -395,9 +397,25 @@ func overlap(a, b *metapb.Region) bool {
 
 func (p *fakeCoordinator) routes() []route {
 	defer p.locked()()
-	return slices.SortedFunc(maps.Values(p.ranges), func(a, b route) int {
+	routes := slices.SortedFunc(maps.Values(p.ranges), func(a, b route) int {
 		return bytes.Compare(a.Region.StartKey, b.Region.StartKey)
 	})
+	for i, r := range routes {
+		for _, peer := range r.Region.Peers {
+			isUnheard := p.unheard[r.leader].SecondsOf(rangemap.NodeID(peer.StoreId)) > 0
+			if isUnheard && !slices.Contains(r.down, peer.StoreId) {
+				routes[i].down = append(slices.Clip(routes[i].down), peer.StoreId)
+			}
+		}
+	}
+	return routes
+}
+
+func (p *fakeCoordinator) noteUnheard(message *pdpb.RegionHeartbeatRequest) {
+	if node, list, _ := protocol.UnheardOf(message); node != 0 {
+		defer p.locked()()
+		p.unheard[uint64(node)] = list
+	}
 }
 
 func (p *fakeCoordinator) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
@@ -421,6 +439,7 @@ func (p *fakeCoordinator) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) 
 			reports.XXX_unrecognized = nil
 		}
 		if err == nil {
+			p.noteUnheard(reports)
 			p.confirm(reports, commands)
 			err = protocol.Unpack(reports, p.note)
 		}

@@ -30,10 +30,13 @@ func TestNodeCutOffFromTheCoordinatorHandsItsRangesOver(t *testing.T) {
 	for range 3 {
 		unlock := c.locked()
 		stale := c.ranges[id]
-		stale.down = nil
+		stale.term = 0
 		c.ranges[id] = stale
 		unlock()
-		c.await("the range reports again", func() bool { return len(c.routeTo(key).down) > 0 })
+		c.await("the range reports again", func() bool {
+			r := c.routeTo(key)
+			return r.term > 0 && len(r.down) > 0
+		})
 	}
 }
 

@@ -140,11 +140,14 @@ func (n *node) stayQuiesced(r *replica) {
 	if r.leads() {
 		slog.Debug("the range is unchanged", "node", n.id, "range", r.id())
 		r.servesFrom = r.Last
+		wasBehind := r.behind
 		r.behind = nil
 		for _, p := range slices.DeleteFunc(slices.Clone(r.Region.Peers), r.unchanged.counts) {
 			r.behind = append(r.behind, p.Id)
 		}
-		n.reports.AddInBulk(r)
+		if !slices.Equal(r.behind, wasBehind) || !n.reports.ListsUnheard() {
+			n.reports.AddInBulk(r)
+		}
 	}
 	r.unchanged = nil
 	r.mayStayQuiesced = true

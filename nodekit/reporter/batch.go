@@ -20,6 +20,7 @@ type Batch struct {
 
 	Answers       []protocol.Answer
 	Confirmations [][]byte
+	Unheard       *model.Unheard
 	Digest        *model.Digest
 	Items         *model.Itemized
 	Reports       []Report
@@ -46,6 +47,9 @@ func (p *Reporter[R]) TakeBatch(isNamed bool) Batch {
 	if !isNamed && !p.isUnderPD() {
 		b.NameSerial = p.queue.Seal()
 	}
+	if !p.isUnderPD() {
+		b.Unheard = p.unheard.take()
+	}
 	b.Digest = p.takeDigest()
 	b.Items = p.takeItems()
 	if b.Digest != nil || b.Items != nil {
@@ -71,7 +75,11 @@ func (p *Reporter[R]) takeReports() (reports []Report) {
 			p.queue.Postpone(r, urgency)
 		default:
 			reports = append(reports, p.node.Report(r))
-			*p.node.Marks(r) = Marks{ReportedTo: p.node.Fence(), InPack: p.queue.Include(urgency)}
+			*p.node.Marks(r) = Marks{
+				ReportedTo:     p.node.Fence(),
+				InPack:         p.queue.Include(urgency),
+				HadOwnDownTime: p.node.HasOwnDownTime(r),
+			}
 		}
 		taken++
 		if taken == protocol.PackSize {
@@ -93,6 +101,9 @@ func (b Batch) Messages(cluster uint64) (messages []*pdpb.RegionHeartbeatRequest
 	}
 	for _, signed := range b.Confirmations {
 		messages = append(messages, protocol.PackConfirmation(header, signed))
+	}
+	if b.Unheard != nil {
+		messages = append(messages, protocol.PackUnheard(header, b.node, *b.Unheard))
 	}
 	header = b.header(cluster, b.DigestIsChecked)
 	if b.Digest != nil {

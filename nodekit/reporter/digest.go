@@ -54,6 +54,7 @@ func (p *Reporter[R]) IsConfirmed() bool { return p.progress.doneFor == p.node.F
 // digest, so its range reports again.
 func (p *Reporter[R]) BeginStream() {
 	p.answers = nil // Their numbers are another stream's.
+	p.unheard.isDue = true
 	p.beginDigest()
 	receipted := p.queue.BeginStream()
 	if p.isUnderPD() {

@@ -86,6 +86,8 @@ type Marks struct {
 	ReportedTo model.Fence
 	// InPack is the serial number of the pack with its last report.
 	InPack uint64
+	// HadOwnDownTime is what Node.HasOwnDownTime said when that report was made.
+	HadOwnDownTime bool
 }
 
 // Report is a range's report, without its header.
@@ -110,6 +112,7 @@ type Reporter[R comparable] struct {
 	// checksFor is the last coordinator that has demanded a quorum check before each report.
 	checksFor model.Fence
 	progress  progress[R]
+	unheard   unheardPeers
 	due       chan struct{}
 }
 

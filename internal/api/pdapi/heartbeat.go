@@ -82,6 +82,13 @@ func (p *Placement) receiveReports(
 		if err != nil {
 			session.Reject(0, err)
 		}
+		node, unheard, err := protocol.UnheardOf(message)
+		if node != 0 {
+			err = session.TakeUnheard(node, unheard)
+		}
+		if err != nil {
+			session.Reject(0, err)
+		}
 		if signed, found := protocol.SignedConfirmationOf(message); found && signatures.Allow() {
 			// The sender has only passed it on, so a bad one is not held against the sender.
 			if err := p.takeConfirmation(l, signed); err != nil {

@@ -48,7 +48,7 @@ func (p *Planner) repairNeed(
 		// The range's leader and the coordinator each time the absence, and the longer one counts.
 		var away time.Duration
 		if replica.Down() {
-			away = time.Duration(replica.DownSeconds)*time.Second + sinceReport
+			away = p.ranges.DownFor(r, replica, p.now, sinceReport)
 		}
 		if n.gone() || !n.Fresh {
 			away = max(away, p.now-n.HeardAt)

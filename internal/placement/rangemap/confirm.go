@@ -245,7 +245,7 @@ func (m *Map) Stale() iter.Seq[Range] {
 		for id := range bucketID(len(m.buckets) * Buckets) {
 			b := m.bucket(id)
 			for i := 0; int(b.fresh) < len(b.slots) && i < len(b.slots); i++ {
-				if !m.isFresh(m.slot(b.slots[i])) && !yield(m.rangeAt(b.slots[i])) {
+				if !m.isFresh(m.slot(b.slots[i])) && !yield(m.shownAt(b.slots[i])) {
 					return
 				}
 			}

@@ -11,7 +11,7 @@ import (
 // Displaced returns the routes that a report would replace, without changing anything. It returns
 // an error if the report is stale, or would replace more than limit routes.
 func (m *Map) Displaced(r *Range, limit int) (displaced []Range, err error) {
-	if old, known := m.Range(r.ID); known {
+	if old, known := m.Stored(r.ID); known {
 		if err := checkAge(r, &old); err != nil {
 			return nil, err
 		}

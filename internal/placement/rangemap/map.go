@@ -35,6 +35,8 @@ type Map struct {
 	recorded []*Node
 	// storing is recorded without the keepers.
 	storing []*Node
+	// unheardLen is the length of all their lists of unheard peers together.
+	unheardLen int
 
 	// localTerm counts the calls of BeginTerm, from 1. Slots and buckets note the value at which
 	// they became fresh, so one increment makes them all stale.
@@ -69,6 +71,7 @@ func (m *Map) BeginTerm(now time.Duration) {
 	m.changed = paged[RangeID]{}
 	m.freshLen = 0
 	m.anyConfirmed = false
+	m.clearUnheard()
 	m.totals.FreshReplicas = 0
 	m.totals.ReplicaLoad = Load{}
 	for _, n := range m.nodes {
@@ -116,11 +119,14 @@ func (m *Map) AllFresh() bool { return m.Gaps() == 0 && m.FreshLen() == m.Len() 
 func (m *Map) Bytes() int64 { return m.totals.Bytes }
 
 // Range returns the range with this ID.
-func (m *Map) Range(id RangeID) (Range, bool) { return m.find(m.slotOf(id)) }
+func (m *Map) Range(id RangeID) (Range, bool) { return m.withUnheard(m.Stored(id)) }
+
+// Stored is Range without what the leader's node has said of its peers. It never allocates.
+func (m *Map) Stored(id RangeID) (Range, bool) { return m.find(m.slotOf(id)) }
 
 // At returns the range that holds key. At(r.End) is r's right neighbour, unless r.End is empty.
 func (m *Map) At(key []byte) (Range, bool) {
-	return m.find(m.tiling.tile(m.tiling.seek(key)).slot())
+	return m.withUnheard(m.find(m.tiling.tile(m.tiling.seek(key)).slot()))
 }
 
 // Before returns the left neighbour of the range that holds key.
@@ -130,11 +136,16 @@ func (m *Map) Before(key []byte) (Range, bool) {
 	if !ok || m.tiling.tile(holder).slot() == 0 {
 		return Range{}, false
 	}
-	return m.find(m.tiling.tile(before).slot())
+	return m.withUnheard(m.find(m.tiling.tile(before).slot()))
 }
 
 // Scan yields the ranges that overlap [start, end), in order. The map must not change meanwhile.
-func (m *Map) Scan(start, end []byte) iter.Seq[Range] {
+func (m *Map) Scan(start, end []byte) iter.Seq[Range] { return m.scan(start, end, m.shownAt) }
+
+// ScanStored is to Scan as Stored is to Range. Only such ranges may be saved or passed on.
+func (m *Map) ScanStored(start, end []byte) iter.Seq[Range] { return m.scan(start, end, m.rangeAt) }
+
+func (m *Map) scan(start, end []byte, read func(slotID) Range) iter.Seq[Range] {
 	return func(yield func(Range) bool) {
 		if len(end) > 0 && bytes.Compare(start, end) >= 0 {
 			return
@@ -146,7 +157,7 @@ func (m *Map) Scan(start, end []byte) iter.Seq[Range] {
 				prefetched = passed + m.prefetchTiles(p, passed)
 			}
 			passed++
-			if at := m.tiling.tile(p).slot(); at != 0 && !yield(m.rangeAt(at)) {
+			if at := m.tiling.tile(p).slot(); at != 0 && !yield(read(at)) {
 				return
 			}
 		}
@@ -173,7 +184,7 @@ func (m *Map) NextBatch(b *Batch, size int) bool {
 		if m.slot(at).id == 0 {
 			continue
 		}
-		r := m.rangeAt(at)
+		r := m.shownAt(at)
 		b.replicas = append(b.replicas, r.Replicas...)
 		r.Replicas = b.replicas[len(b.replicas)-len(r.Replicas):]
 		r.Start = nil

@@ -20,6 +20,7 @@ type (
 	BucketSet    = model.BucketSet
 	Itemized     = model.Itemized
 	Item         = model.Item
+	Unheard      = model.Unheard
 	Copy         = model.Copy
 	CopyProgress = model.CopyProgress
 )

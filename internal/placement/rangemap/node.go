@@ -140,6 +140,9 @@ type Node struct {
 	slots []slotID
 	// firstBucket is 0 until the node has led a range.
 	firstBucket bucketID
+	// unheard is its last list in this term, which came at unheardAt. See unheard.go.
+	unheard   Unheard
+	unheardAt time.Duration
 }
 
 // PutNode adds a node, counting it as heard at now, or changes the record of one that is known.
@@ -236,7 +239,7 @@ func (n *Node) VotersBehind() int {
 
 // RangeOn returns the i-th range with a replica on n, for 0 <= i < n.Totals.Replicas. The order is
 // arbitrary, but the same for the same history of reports.
-func (m *Map) RangeOn(n *Node, i int) Range { return m.rangeAt(n.slots[i]) }
+func (m *Map) RangeOn(n *Node, i int) Range { return m.shownAt(n.slots[i]) }
 
 // indexOf finds a range in the node's list. Its replica on the node has only the low 16 bits of the
 // index, which is the whole of it for the first 65,536 ranges of a node.

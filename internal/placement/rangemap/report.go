@@ -15,7 +15,7 @@ func (m *Map) Report(r Range) error {
 	if err := m.Check(&r); err != nil {
 		return err
 	}
-	old, known := m.Range(r.ID)
+	old, known := m.Stored(r.ID)
 	if known {
 		if err := checkAge(&r, &old); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (m *Map) Learn(r Range) {
 		m.learnTombstone(&r)
 		return
 	}
-	old, known := m.Range(r.ID)
+	old, known := m.Stored(r.ID)
 	superseded := known && !newerThan(&r, &old)
 	sameVersion := known && r.Epoch.Version == old.Epoch.Version
 	if (superseded && sameVersion) || r.Check() != nil {
@@ -73,7 +73,7 @@ func (m *Map) Learn(r Range) {
 // wrong guess is harmless: the range's bucket will then differ from its node's digest, and the
 // range will be reported.
 func (m *Map) LearnLatest(r Range) {
-	old, known := m.Range(r.ID)
+	old, known := m.Stored(r.ID)
 	if !known || old.Fresh || r.Term != old.Term || !r.SameRoute(&old) || r.Check() != nil {
 		m.Learn(r)
 		return
@@ -177,7 +177,7 @@ func (m *Map) makeRoom(r *Range) (slotID, error) {
 			return 0, err
 		}
 	}
-	if old, known := m.Range(r.ID); known {
+	if old, known := m.Stored(r.ID); known {
 		m.evict(m.tiling.seek(old.Start))
 	}
 	for p, ok := first, true; ok; p, ok = m.tiling.nextBefore(p, r.End) {

@@ -49,7 +49,7 @@ func (m *Map) learnTombstone(r *Range) {
 	if r.ID == 0 || !model.BeforeEnd(r.Start, r.End) {
 		return
 	}
-	if stored, ok := m.Range(r.ID); ok && stored.Epoch.Before(r.Epoch) {
+	if stored, ok := m.Stored(r.ID); ok && stored.Epoch.Before(r.Epoch) {
 		m.evict(m.tiling.seek(stored.Start))
 	}
 	changed := m.raiseFloors(r.Start, r.End, r.Epoch.Version)

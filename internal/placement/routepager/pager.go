@@ -157,7 +157,7 @@ func (p *Pager) renewPage(m *rangemap.Map, start []byte, old *routefeed.Block) e
 // was cut, and the next edition cuts both again.
 func (p *Pager) cutPage(m *rangemap.Map, start []byte) (*routefeed.Block, error) {
 	reached := start
-	for r := range m.Scan(start, nil) {
+	for r := range m.ScanStored(start, nil) {
 		isTooLong := max(len(r.Start), len(r.End)) > routefeed.MaxKeyBytes
 		order := bytes.Compare(r.Start, reached)
 		if isTooLong || order < 0 {

@@ -46,7 +46,7 @@ func (w *TableWriter) Head() Head {
 func (w *TableWriter) Page(buffer []byte, limitBytes int) []byte {
 	buffer = w.Head().Append(buffer)
 	limitBytes += len(buffer)
-	for r := range w.copy.Map.Scan(w.next, nil) {
+	for r := range w.copy.Map.ScanStored(w.next, nil) {
 		if bytes.Compare(r.Start, w.next) < 0 {
 			continue // It has been merged since the last page, and so is among the changes.
 		}

@@ -167,34 +167,6 @@ func (r *run) startCold(ctx context.Context, row *Row) error {
 	return r.awaitWarm(ctx)
 }
 
-// loseZone takes a third of the storage nodes away for Hold, or until the routes name their
-// successors if that takes longer. The row ends before they return.
-func (r *run) loseZone(ctx context.Context, row *Row) error {
-	successors := map[int]uint64{}
-	returned := map[int]uint64{}
-	for node, i := range r.Nodes.LastTakenOver() {
-		successors[i] = node
-		returned[i] = uint64(i%r.Nodes.Stores + 1)
-	}
-	row.from = time.Now()
-	defer r.timeStatus(ctx, row)()
-	mend := r.Nodes.LoseZone()
-	if err := r.awaitRoutes(ctx, successors); err != nil {
-		return err
-	}
-	row.addTimeSince("new leaders routed after", row.from)
-	if err := r.waitUntil(ctx, row.from.Add(r.config.Hold)); err != nil {
-		return err
-	}
-	row.to = time.Now()
-	mend()
-	if err := r.awaitRoutes(ctx, returned); err != nil {
-		return err
-	}
-	row.addTimeSince("back after", row.to)
-	return nil
-}
-
 // awaitRoutes waits until the route of each range names that node as its leader, or any for 0.
 func (r *run) awaitRoutes(ctx context.Context, leaders map[int]uint64) error {
 	c, err := dialGRPC(ctx, r, r.Group.Members[0])

@@ -36,5 +36,8 @@ func (f *Fleet) report(i int, now era) *pdpb.RegionHeartbeatRequest {
 	if f.isChanging(i) {
 		report.Region.RegionEpoch.ConfVer += f.changes.Load()
 	}
+	if f.listsUnheard.Load() {
+		report.DownPeers = nil
+	}
 	return report
 }

@@ -32,6 +32,9 @@ type Fleet struct {
 	ready, flood chan struct{}
 	floodAt      time.Time
 
+	// listsUnheard is set once the leader is known to take health by node.
+	listsUnheard atomic.Bool
+
 	packed   atomic.Bool
 	eras     atomic.Uint64
 	changes  atomic.Uint64
@@ -109,7 +112,7 @@ func (f *Fleet) ReportTimes() (times []time.Duration) {
 func (f *Fleet) era() era { return era(f.eras.Load()) }
 
 // LoseZone silences a third of the nodes until mend is called. The others take over the ranges that
-// those led, report every range's replica there as down, and keep asking for the list of nodes. It
+// those led, report the replicas there as down, and keep asking for the list of nodes. It
 // needs at least three nodes.
 func (f *Fleet) LoseZone() (mend func()) {
 	for i := doomedZone; i < f.Stores; i += zones {

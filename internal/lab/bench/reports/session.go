@@ -169,6 +169,8 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 		s.listsDigest = 0
 	} else if s.process != nil {
 		s.process.takeSeating(answer)
+		level := pdext.DecodeHeartbeatReply(answer).FormatLevel
+		s.listsUnheard.Store(level >= protocol.UnheardLevel && !s.config.Plain)
 	}
 	fence, _ := protocol.FenceOf(answer.GetHeader())
 	return fence, err
@@ -286,6 +288,9 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 		}
 	}
 	reported := s.era()
+	if err := s.sendUnheard(reported); err != nil {
+		return err
+	}
 	if takesDigests && s.digest != nil {
 		err = s.send(protocol.PackDigest(s.header, rangemap.NodeID(s.id()), s.digestOf(reported)))
 	} else {
@@ -318,9 +323,11 @@ func (s *session) keepReporting(ctx context.Context, takesDigests bool) (err err
 			if s.era() == reported {
 				continue
 			}
-			// Every range has a replica in the zone that has died or returned.
 			reported = s.era()
-			isDue = everyRange
+			isDue = s.hasZoneNews
+			if err := s.sendUnheard(reported); err != nil {
+				return err
+			}
 		case <-retries.C:
 			rejected := s.takeRejected()
 			isDue = func(i int) bool { return rejected[i] }

@@ -42,6 +42,8 @@ type link struct {
 	arrivesAt time.Duration
 	// heardIn is the last term in which a heartbeat arrived.
 	heardIn uint64
+	// unheard is the last list that it has sent.
+	unheard rangemap.Unheard
 }
 
 func (w *World) putRecord(n *node) { w.coordinator.ranges.PutNode(n.NodeRecord, w.now) }
@@ -89,6 +91,7 @@ func (w *World) connect(nodes []*node, delay func(*node) time.Duration) {
 			n.link.fence = term
 			n.link.storedFence = term
 			n.link.arrivesAt = 0
+			w.sendUnheard(n, true)
 			ranges := append(led[n], w.unreported[n]...)
 			delete(w.unreported, n)
 			if tookOver && !w.config.Plain {
@@ -109,6 +112,9 @@ func (w *World) connected(n *node) bool {
 // sendHeartbeats delivers each node's heartbeat that is due, and puts its next one on its way.
 func (w *World) sendHeartbeats() {
 	for _, n := range w.nodes {
+		if w.connected(n) {
+			w.sendUnheard(n, false)
+		}
 		if l := &n.link; w.now >= l.arrivesAt && w.connected(n) {
 			if l.arrivesAt > 0 {
 				l.heardIn = w.coordinator.term
@@ -181,6 +187,9 @@ func (w *World) reportOf(r *keyRange) rangemap.Range {
 			Node:    replica.node.ID,
 			Learner: replica.learner,
 			Pending: replica.behind,
+		}
+		if w.config.ByNode && (replica.brokenAt == 0 || replica.node.dead) {
+			continue
 		}
 		if since, down := replica.downSince(); down && w.now-since >= noticeAfter {
 			report.Replicas[i].DownSeconds = uint32((w.now - since) / time.Second)

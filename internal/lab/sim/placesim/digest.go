@@ -54,7 +54,7 @@ func (w *World) sendDigest(n *node, candidates []*keyRange) {
 // judgeConfirmed checks a confirmation, by comparing the range map's range field by field with what
 // the node described.
 func (w *World) judgeConfirmed(r *keyRange, described *rangemap.Range) {
-	mapped, _ := w.coordinator.ranges.Range(r.id)
+	mapped, _ := w.coordinator.ranges.Stored(r.id)
 	sameHealth := slices.EqualFunc(mapped.Replicas, described.Replicas,
 		func(a, b rangemap.Replica) bool {
 			return a.Pending == b.Pending && a.Down() == b.Down() && a.DownSeconds <= b.DownSeconds

@@ -25,7 +25,7 @@
 //   - cluster comes first, and lays out --nodes, --racks, --zones and --ranges. --range-mb,
 //     --disk-gb and --link-mb give sizes and speeds, and --uneven how much ranges vary. --delay is
 //     the longest that a report takes, and --foreground the share of each node that clients use.
-//     With --plain, the nodes speak only PD's protocol.
+//     With --plain, the nodes speak only PD's protocol. With --by-node, they report health by node.
 //   - kill NODES kills them, or with --range only that replica. cut NODES cuts them off from the
 //     coordinator alone. revive NODES brings them back with their data, and ends a cut or a
 //     sickness.

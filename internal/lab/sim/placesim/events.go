@@ -36,6 +36,8 @@ type clusterCmd struct {
 	Noise   float64
 	// Plain nodes send no digest, and report every range to each new coordinator, as TiKV does.
 	Plain bool
+	// ByNode has nodes list the peers that they do not hear, as they do from format level 3 on.
+	ByNode bool
 }
 
 func (c *clusterCmd) linkBytesPerS() int64 { return int64(c.LinkMB * megabyte) }
@@ -159,7 +161,7 @@ func (c *killCmd) Run(w *World) error {
 			return fmt.Errorf("range %d has no replica on node %d", c.Range, nodes[0].ID)
 		}
 		r.on(nodes[0]).brokenAt = w.now + 1 // The 1 ns keeps it from being zero, which means never.
-		w.electAndReport(r)
+		w.elect(r, true)
 		return nil
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.dead })

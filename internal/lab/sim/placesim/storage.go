@@ -188,18 +188,22 @@ func (w *World) disturb(nodes []*node) {
 	for _, r := range w.ranges {
 		if r != nil &&
 			slices.ContainsFunc(r.replicas, func(r replica) bool { return affected[r.node] }) {
-			w.electAndReport(r)
+			isBroken := func(r replica) bool { return r.brokenAt > 0 }
+			w.elect(r, !w.config.ByNode || slices.ContainsFunc(r.replicas, isBroken))
 		}
 	}
 }
 
-// electAndReport has a range react to a change in its replicas' health. It loses its leader if that
-// has failed or has no majority, elects one if it can, and reports once it has noticed.
-func (w *World) electAndReport(r *keyRange) {
+// elect has a range react to a change in its replicas' health. It loses its leader if that has
+// failed or has no majority, and elects one if it can. If the change is news of its own, it reports
+// once it has noticed.
+func (w *World) elect(r *keyRange, isOwnNews bool) {
 	if r.leader != nil && (!r.on(r.leader).healthy() || !hasMajority(r.replicas, replica.healthy)) {
 		w.change(r, func() { r.leader = nil })
 	}
-	w.after(noticeAfter, func() { w.sendReport(r) })
+	if isOwnNews {
+		w.after(noticeAfter, func() { w.sendReport(r) })
+	}
 	w.after(w.randomUpTo(noticeAfter), func() {
 		if r.leader == nil && w.ranges[r.id-1] != nil && hasMajority(r.replicas, replica.healthy) {
 			voters := slices.DeleteFunc(slices.Clone(r.replicas), func(r replica) bool {
