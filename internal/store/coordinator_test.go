@@ -401,14 +401,20 @@ func (p *fakeCoordinator) routes() []route {
 		return bytes.Compare(a.Region.StartKey, b.Region.StartKey)
 	})
 	for i, r := range routes {
-		for _, peer := range r.Region.Peers {
-			isUnheard := p.unheard[r.leader].SecondsOf(rangemap.NodeID(peer.StoreId)) > 0
-			if isUnheard && !slices.Contains(r.down, peer.StoreId) {
-				routes[i].down = append(slices.Clip(routes[i].down), peer.StoreId)
-			}
-		}
+		routes[i] = p.withUnheard(r)
 	}
 	return routes
+}
+
+// withUnheard adds to a route what its leader's node has said of its peers.
+func (p *fakeCoordinator) withUnheard(r route) route {
+	for _, peer := range r.Region.GetPeers() {
+		isUnheard := p.unheard[r.leader].SecondsOf(rangemap.NodeID(peer.StoreId)) > 0
+		if isUnheard && !slices.Contains(r.down, peer.StoreId) {
+			r.down = append(slices.Clip(r.down), peer.StoreId)
+		}
+	}
+	return r
 }
 
 func (p *fakeCoordinator) noteUnheard(message *pdpb.RegionHeartbeatRequest) {

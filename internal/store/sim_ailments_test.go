@@ -137,7 +137,7 @@ func (w *world) playAilment(name string) {
 	})
 	within(noticeTime, func() bool {
 		unnoticed = slices.DeleteFunc(unnoticed, func(r route) bool {
-			now := w.ranges[r.Region.Id]
+			now := w.withUnheard(w.ranges[r.Region.Id])
 			return slices.Contains(slices.Concat(now.down, now.pending), victim.nodeID)
 		})
 		return false
