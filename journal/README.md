@@ -169,6 +169,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [garbage-collection](garbage-collection.md) | How old versions are collected with no outside program, and how gateways hold their snapshots. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |
 | [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
+| [zone-as-news](zone-as-news.md) | Why a lost zone costs a message for each node, and how lookups find new leaders before they report. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |
 | [request-limits](request-limits.md) | What one request may cost a storage node. |
 | [lanes](lanes.md) | Why one peer or gateway cannot fill a storage node's memory, or take its loop. |

@@ -1674,3 +1674,5 @@ These changes were not named above:
 | `TestALoopKeepsItsCoreWhenItChangesThreads`, likewise | It became `TestALoopIsMovedAwayFromTheOtherThreads`, since [a loop no longer changes threads](own-cores.md#gos-preemption). | Yes, for the pinning that is left. |
 | Mutants of errands, redials, late rosters, lingering, editions, lookups, routes, pins, newcomers and the roll | They quote the moved or renamed lines of the same safeguards. | Yes, by the same tests. |
 | The mutant "later changes are confirmed too" | Two fields became one, so it now also keeps a reported range fresh. | It is a larger fault than before, with the same test and message. |
+| `TestSimulator` and its variants in `internal/store` | They damage no further disk while a key has no route. Seed 259 took a second replica from the half of a split that had yet to report. | Yes. That range had lost its majority, which P4 does not cover. |
+| The tests of `internal/store` that ask whether a replica is down | Their coordinator adds [the leader's list of unheard peers](zone-as-news.md), as the real one does. The test of a leader that is cut off now sees a repeated report by its term. | Yes. |
