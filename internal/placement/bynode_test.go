@@ -23,7 +23,8 @@ import (
 func (f *fleet) serves(node rangemap.NodeID, ranges ...uint64) {
 	lists := &protocol.Serving{Served: ranges}
 	beat := pdext.Heartbeat{Figures: protocol.Figures{
-		Stats: &pdpb.StoreStats{StoreId: uint64(node)}, Serving: lists, ServingDigest: lists.Digest(),
+		Stats:   &pdpb.StoreStats{StoreId: uint64(node)},
+		Serving: lists, ServingDigest: lists.Digest(),
 	}}
 	for range 2 {
 		asNode := trust.WithCaller(f.ctx, f.joiner(node, true).Caller)
@@ -81,7 +82,8 @@ func TestANodeCallsReplicasDownOnlyInTheRangesThatItLeads(t *testing.T) {
 	}
 	want(t, "down on a follower's word", downIn(f.lookUp(f.leader.Route, "h")), nil)
 	labtest.Must(t, f.sessions[1].TakeUnheard(1, all))
-	want(t, "down on the leader's word", downIn(f.lookUp(f.leader.Route, "h")), []rangemap.NodeID{3})
+	want(t, "down on the leader's word",
+		downIn(f.lookUp(f.leader.Route, "h")), []rangemap.NodeID{3})
 	labtest.Must(t, f.sessions[1].TakeUnheard(1, nil))
 	want(t, "down after the return", downIn(f.lookUp(f.leader.Route, "h")), nil)
 }

@@ -81,7 +81,8 @@ func (w *Witness) TimePins(ctx context.Context) (times []time.Duration, _ error)
 	for i := range n.Ranges {
 		if n.holder(i, 0) == n.index || n.holder(i, 1) == n.index {
 			epoch := protocol.RangeOf(n.report(i, 0).Region).Epoch
-			held = append(held, pdext.RouteVersion{ID: rangemap.RangeID(n.rangeID(i)), Epoch: epoch})
+			id := rangemap.RangeID(n.rangeID(i))
+			held = append(held, pdext.RouteVersion{ID: id, Epoch: epoch})
 		}
 	}
 	for machine.Sleep(ctx, pinPause) {

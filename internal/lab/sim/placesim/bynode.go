@@ -19,7 +19,8 @@ func (w *World) unheardBy(n *node) (list rangemap.Unheard) {
 			silence = w.longestApart(n, peer)
 		}
 		if silence >= noticeAfter {
-			list = append(list, model.Silence{Peer: peer.ID, Seconds: uint32(silence / time.Second)})
+			seconds := uint32(silence / time.Second)
+			list = append(list, model.Silence{Peer: peer.ID, Seconds: seconds})
 		}
 	}
 	return list

@@ -47,7 +47,7 @@ func newHintWorld(seed uint64, reached map[string]int) *hintWorld {
 		w.ranges.PutNode(rangemap.NodeRecord{ID: id + 1}, 0)
 	}
 	for i := range byte(hintRanges) {
-		r := rangemap.Range{ID: rangemap.RangeID(i + 1), Start: []byte{i}, End: []byte{i + 1}, Term: 1}
+		r := rangemap.Range{ID: rangemap.RangeID(i + 1), Start: []byte{i}, End: []byte{i + 1}}
 		for k, node := range w.random.Perm(hintNodes)[:4] {
 			replica := rangemap.Replica{Node: rangemap.NodeID(node + 1), Learner: k == 3}
 			r.Replicas = append(r.Replicas, replica)
@@ -76,7 +76,7 @@ func (w *hintWorld) step() {
 	}
 }
 
-// beat either makes a node's list or delivers it. It dates the list as placement's takeServing does.
+// beat either makes a node's list or delivers it. It dates the list as the leader does.
 func (w *hintWorld) beat(node rangemap.NodeID) {
 	served, isMade := w.inTransit[node]
 	if !isMade {
@@ -120,11 +120,10 @@ func (w *hintWorld) judge(truth rangemap.Range) error {
 // settle kills the liar and another node, and lets the others lead. No range reports.
 func (w *hintWorld) settle() error {
 	const other = liar + 1
-	isLost := func(node rangemap.NodeID) bool { return node == liar || node == other }
+	survives := func(r rangemap.Replica) bool { return r.Node != liar && r.Node != other }
 	for i := range w.truth {
 		r := &w.truth[i]
-		first := slices.IndexFunc(r.Replicas, func(r rangemap.Replica) bool { return !isLost(r.Node) })
-		r.Leader = r.Replicas[first].Node
+		r.Leader = r.Replicas[slices.IndexFunc(r.Replicas, survives)].Node
 	}
 	w.now += listLasts
 	for range 6 {
@@ -156,7 +155,8 @@ func TestHintsNameOnlyVotersAndFindTheNewLeaders(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
-	mustHaveReached(t, reached, "a range that the liar has drawn", "a hint that is ahead of its route")
+	mustHaveReached(t, reached,
+		"a range that the liar has drawn", "a hint that is ahead of its route")
 }
 
 func TestEachRuleOfHintsIsMissedWhenTakenOut(t *testing.T) {
