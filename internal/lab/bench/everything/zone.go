@@ -78,7 +78,8 @@ func timePins(ctx context.Context, row *Row, witness *reports.Witness) (stop fun
 	return func() error {
 		cancel()
 		err := <-failure
-		if slices.Sort(times); len(times) > 0 {
+		slices.Sort(times)
+		if len(times) > 0 {
 			row.add("median pin", times[len(times)/2].Seconds()*1000, "ms")
 			row.add("slowest pin", times[len(times)-1].Seconds()*1000, "ms")
 		}
