@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """A small client for Meridian's fast lane, which docs/fast-lane.md describes.
 
-It shows the least that a correct client must do, with Python's standard library alone. It has one
-request in flight, over TCP, and moves to the next address when an answer is late. It leaves out
+A gateway should use clients/python instead, which gets through a failover far sooner.
+
+This shows the least that a correct client must do, with Python's standard library alone. It has
+one request in flight, over TCP, and moves to the next address when an answer is late. It leaves out
 datagrams, batching and hedging, which only make a client faster. With TLS it talks only to members:
 a relay's answers need proofs, and the standard library has no SipHash with which to check them.
 It does not follow revocations, and a client must not be shared across a fork.

@@ -41,9 +41,12 @@ func New(cluster Cluster, routes Routes) *Agent {
 // Serve speaks the fast lane to the callers of a listener until ctx ends. It then closes the
 // listener and every connection at once, since callers repeat their requests to the next agent.
 func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -61,7 +64,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
 			conn.Close()
 			continue
 		}
-		sessions.Go(func() {
+		running.Go(func() {
 			defer leave()
 			a.serveSession(ctx, conn, allowance)
 		})
