@@ -94,6 +94,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storage-node-old-disks](storage-node-old-disks.md) | Why a storage node with an old disk becomes a new node. Partly replaced. |
 | [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
 | [nodekit](nodekit.md) | How any engine becomes a storage node, and why the library has two layers. |
+| [keepers](keepers.md) | How a cluster without our storage nodes gets a roll, and how its keepers are kept from replicas. |
+| [conformance](conformance.md) | How anyone's storage node is tested, without taking silence for a refusal. |
 | [notaries](notaries.md) | How a storage node is kept to one history without its peers, and what that costs a write. |
 | [roll](roll.md) | What storage nodes keep so that no recovery rests on a clock, or forgets a rebuild. |
 | [asking-the-operator](asking-the-operator.md) | One rule for when a recovery goes on unasked, and what it asks otherwise. |

@@ -77,6 +77,8 @@ The path of a read or a write has no new call. We did not time the bank.
 - A node of the kit lists the copies that it sends on an earlier coordinator's orders, but cannot tell whose orders its incoming ones are. While it
   has any, it sends no list, as TiKV does.
 - It does not pass on the signed confirmations of peers that are cut off, nor give the verdict that it has left a range.
-- It learns of no revocation, and believes a member's certificate until that expires.
-- It keeps no roll. A cluster that has such a node begins none, so its recoveries rest on clocks until there are keepers of their own.
+- It learns of no revocation, and believes a member's certificate until that expires. One member's list would be a few lines, but a thief would leave itself off that, and could list the honest members. The sound way is
+  the client module's package `revoked`, which this module may not import.
+- It keeps no roll. [Keepers of their own](keepers.md) do.
 - Only its parts below are simulated. The upper layer has unit tests, mutants, and four tests against a real coordinator, whose engine replicates nothing.
+  [The conformance test](conformance.md) runs one that does.

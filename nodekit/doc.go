@@ -31,9 +31,8 @@
 //   - With a [Collector] on every node, the cluster collects garbage by itself.
 //   - With a [Corroborator], one node that is faulty or stolen cannot change a route alone.
 //
-// A node of this package does not keep the roll, has no notaries to expose an old copy of its disk,
-// and takes no part in `meridian range recover`. Nor does it learn of revoked certificates, so it
-// believes a member's until that expires. Only meridian-store does those things.
+// docs/writing-a-node.md says which promises then hold, and how `meridian-lab conform` tests a
+// node. examples/engine is a whole engine, which replicates with etcd's Raft library.
 //
 // # The packages below this one
 //

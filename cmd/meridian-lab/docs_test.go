@@ -103,6 +103,9 @@ func missingNames(t *testing.T, tree fs.FS) (missing []string) {
 }
 
 func isCommand(command *kong.Node, words []string) bool {
+	if end := slices.Index(words, "--"); end >= 0 {
+		words = words[:end] // The rest is another program's.
+	}
 	for len(words) > 0 && len(command.Children) > 0 && !strings.HasPrefix(words[0], "-") {
 		i := slices.IndexFunc(command.Children, func(c *kong.Node) bool {
 			return c.Name == words[0]

@@ -19,6 +19,7 @@ import (
 type root struct {
 	Dev     devCmd     `cmd:"" help:"Start a whole cluster on this machine, under a light load."`
 	Torture tortureCmd `cmd:"" help:"Inject faults into a local cluster, and check every answer."`
+	Conform conformCmd `cmd:"" help:"Run your own storage node, and say which promises it keeps."`
 	Sim     simCmd     `cmd:"" help:"Run the planner against a simulated cluster, and judge it."`
 	Bench   benchCmd   `cmd:"" help:"Put a cluster under load, and report what it did."`
 	Faulty  faultyCmd  `cmd:"" hidden:""`

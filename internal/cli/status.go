@@ -138,7 +138,7 @@ func printPromises(promises []health.Promise) {
 		return
 	}
 	fmt.Println()
-	t := newTable("WITH THESE NODES", "PROMISE")
+	t := newTable("WITH THESE NODES", "PROMISE (see docs/writing-a-node.md)")
 	defer t.Flush()
 	for _, p := range promises {
 		verdict := "yes"

@@ -253,3 +253,32 @@ func TestARestoredCoordinatorLearnsAnotherEnginesRangesAfterQuorumChecks(t *test
 		}
 	})
 }
+
+func TestWithKeepersAnotherEnginesClusterIsRestoredWithoutTheTime(t *testing.T) {
+	f := startFleet(t, 1, 3)
+	for range 3 {
+		keeper, err := f.Add(cluster.Keeper)
+		labtest.Must(t, err)
+		labtest.Must(t, keeper.Start())
+	}
+	api := adminclient.New(f.Addrs(), f.Dialer())
+	labtest.Await(t, func() error {
+		var c health.Census
+		if err := api.Get(t.Context(), "/api/census", &c); err != nil || c.RollKeepers != 3 {
+			return fmt.Errorf("the roll has %d keepers (%v)", c.RollKeepers, err)
+		}
+		return nil
+	})
+	f.operate("maintenance", "start", fmt.Sprint(f.nodes[0].id), "--no-wait") // It awaits a roll.
+	backup := filepath.Join(t.TempDir(), "backup")
+	f.operate("backup", backup)
+	member := f.Members[0]
+	labtest.Must(t, member.Wipe())
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "restore", backup, "--name", member.Name, "--data",
+			member.DataDir(), "--yes", "--switched-off", "a", "--certs", f.Certs(trust.Admin))
+		return err
+	})
+	labtest.Must(t, f.Start(labtest.Context(t)))
+	f.awaitPlaced(firstRangeBytes / splitBytes)
+}

@@ -40,12 +40,16 @@ const (
 
 // Tap is the proxy. It is safe for concurrent use.
 type Tap struct {
-	onReport func(rangemap.Range)
+	onReport  func(rangemap.Range)
+	onCommand func(*Command)
+	// fronts has the address that stands for each member's. It is empty unless Front made the tap.
+	fronts map[string]string
 
 	mu         sync.Mutex
 	streams    map[rangemap.NodeID]*nodeStream // the latest stream on which each node has reported
 	remembered []*Command
 	holding    bool
+	lists      map[rangemap.NodeID]*protocol.Serving
 }
 
 // nodeStream is one storage node's open stream of reports and commands.
@@ -61,7 +65,7 @@ type nodeStream struct {
 // cluster must be Faulty and not yet started. onReport is called with one report at a time, and
 // must not keep it.
 func Attach(ctx context.Context, c *cluster.Cluster, onReport func(rangemap.Range)) (*Tap, error) {
-	t := &Tap{onReport: onReport, streams: map[rangemap.NodeID]*nodeStream{}}
+	t := newTap(onReport)
 	for _, member := range c.Machines(cluster.Member) {
 		if err := t.interpose(ctx, c, member); err != nil {
 			return nil, err
@@ -70,46 +74,72 @@ func Attach(ctx context.Context, c *cluster.Cluster, onReport func(rangemap.Rang
 	return t, nil
 }
 
-// interpose proxies the storage nodes' calls to one member. With TLS, it answers them with the
-// member's certificate, and passes each call on with the certificate of the node that made it.
+func newTap(onReport func(rangemap.Range)) *Tap {
+	return &Tap{
+		onReport: onReport, onCommand: func(*Command) {}, fronts: map[string]string{},
+		streams: map[rangemap.NodeID]*nodeStream{}, lists: map[rangemap.NodeID]*protocol.Serving{},
+	}
+}
+
+// interpose diverts the storage nodes' calls to one member.
 func (t *Tap) interpose(ctx context.Context, c *cluster.Cluster, member *cluster.Node) error {
-	id, err := member.Identity()
-	if err != nil {
-		return err
-	}
-	p, err := c.Listen(id)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { p.Close() })
-	onward := map[trust.Caller]*grpc.ClientConn{}
-	dialers := map[trust.Caller]port.Dialer{}
+	var callers []*trust.Identity
 	for _, store := range c.Machines(cluster.Store) {
 		theirs, err := store.Identity()
 		if err != nil {
 			return err
 		}
+		callers = append(callers, theirs)
+	}
+	addr, serve, err := t.listen(ctx, c, member, callers)
+	if err != nil {
+		return err
+	}
+	for _, store := range c.Machines(cluster.Store) {
+		store.Host.Divert(member.Addr, addr)
+	}
+	serve()
+	return nil
+}
+
+// listen opens a proxy for one member. With TLS, it answers with the member's certificate, and
+// passes each call on with the certificate of the node that made it.
+func (t *Tap) listen(
+	ctx context.Context, c *cluster.Cluster, member *cluster.Node, callers []*trust.Identity,
+) (addr string, serve func(), _ error) {
+	id, err := member.Identity()
+	if err != nil {
+		return "", nil, err
+	}
+	p, err := c.Listen(id)
+	if err != nil {
+		return "", nil, err
+	}
+	context.AfterFunc(ctx, func() { p.Close() })
+	onward := map[trust.Caller]*grpc.ClientConn{}
+	dialers := map[trust.Caller]port.Dialer{}
+	for _, theirs := range callers {
 		dialer := port.Dialer{Machine: c.Dialer().Machine, Identity: theirs}
 		conn, err := cluster.GRPCWith(dialer, member)
 		if err != nil {
-			return err
+			return "", nil, err
 		}
 		context.AfterFunc(ctx, func() { conn.Close() })
 		onward[theirs.Self()] = conn
 		dialers[theirs.Self()] = dialer
-		store.Host.Divert(member.Addr, p.Addr().String())
 	}
 	pass := func(_ any, node grpc.ServerStream) error {
 		return t.proxyCall(node, onward[trust.CallerFrom(node.Context())])
 	}
 	server := port.NewGRPCServer(id, grpc.UnknownServiceHandler(pass))
 	context.AfterFunc(ctx, server.Stop)
-	go server.Serve(p.GRPC())
-	go port.Accept(p.HTTP(), func(node net.Conn) {
-		splice(ctx, node, dialers[trust.CallerOf(node)], member.Addr)
-	})
-	go p.Serve()
-	return nil
+	return p.Addr().String(), func() {
+		go server.Serve(p.GRPC())
+		go port.Accept(p.HTTP(), func(node net.Conn) {
+			splice(ctx, node, dialers[trust.CallerOf(node)], member.Addr)
+		})
+		go p.Serve()
+	}, nil
 }
 
 // splice passes a connection's bytes on to addr and back, until either end closes.
@@ -136,9 +166,14 @@ func (t *Tap) proxyCall(node grpc.ServerStream, conn *grpc.ClientConn) error {
 	if err != nil {
 		return err
 	}
-	if method == reportStream {
+	switch isFront := len(t.fronts) > 0; {
+	case method == reportStream:
 		err = t.proxyReportStream(node, member)
-	} else {
+	case isFront && method == "/pdpb.PD/GetMembers":
+		err = proxyUnary(node, member, t.rewriteMembers)
+	case isFront && method == "/pdpb.PD/StoreHeartbeat":
+		err = proxyUnary(node, member, t.observeHeartbeat)
+	default:
 		go func() {
 			copyMessages(member, node)
 			member.CloseSend()
@@ -190,6 +225,7 @@ func (t *Tap) proxyReportStream(node grpc.ServerStream, member grpc.ClientStream
 				ended <- err
 				return
 			}
+			t.onCommand(command)
 			t.deliver(l, command)
 		}
 	}()
@@ -210,6 +246,9 @@ func (t *Tap) observeReport(l *nodeStream, report *pdpb.RegionHeartbeatRequest) 
 	defer t.mu.Unlock()
 	l.clusterID = report.Header.GetClusterId()
 	l.fence, _ = protocol.KnownFence(report.Header)
+	if node, digest, _ := protocol.DigestOf(report); digest != nil && len(t.fronts) > 0 {
+		t.streams[node] = l
+	}
 	protocol.Unpack(report, func(r rangemap.Range) {
 		t.streams[r.Leader] = l
 		t.onReport(r)
