@@ -274,6 +274,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [new-leader-forgets-that-a-node-moved](new-leader-forgets-that-a-node-moved.md): after a failover, an empty node does not replace one that had moved to its address.
 - [frozen-node-misses-new-members](frozen-node-misses-new-members.md): a storage node that was paused while all members were replaced does not find the new ones.
 - [full-disk-node-spins](full-disk-node-spins.md): a storage node with a full disk burned a core and flooded its log.
+- [hot-key-split-by-each-leader](hot-key-split-by-each-leader.md): with frequent failovers, the range of a hot key was split without end.
 - [hot-key-outcome](hot-key-outcome.md): to find a transaction's outcome, the loop reads every later version of a key.
 - [hung-disk-not-repaired](hung-disk-not-repaired.md): a node whose disk hung was not repaired while its ranges were only read.
 - [install-stall](install-stall.md): catching up with one full range stops a node for seconds.

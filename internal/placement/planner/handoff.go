@@ -12,7 +12,8 @@ import (
 const (
 	// maxHandedOver bounds each list in a Handoff, and so the time for which making one holds the
 	// range map's lock. A successor finds what is left out for itself, a little later.
-	maxHandedOver = 4096
+	maxHandedOver     = 4096
+	maxHandedKeyBytes = 128 << 10
 	// queuedHandedOver is how many tasks of each queue are passed on. They keep the node busy until
 	// the successor's scan has found more.
 	queuedHandedOver = 16
@@ -38,6 +39,8 @@ type Handoff struct {
 	Nodes   []NodeHandoff `json:"nodes"`
 	Copies  []CopyHandoff `json:"copies,omitempty"`
 	Pins    []PinHandoff  `json:"pins,omitempty"`
+	// HotSpans has the latest splits for load, the oldest first.
+	HotSpans []HotSpanHandoff `json:"hot_spans,omitempty"`
 	// Waiting lists ranges that need something although all their replicas are healthy. The range
 	// map would not pass those on when a digest confirms them.
 	Waiting []rangemap.RangeID `json:"waiting,omitempty"`
@@ -131,6 +134,39 @@ func (t *pinTable) inherit(pins []PinHandoff, madeAt time.Duration) {
 	}
 }
 
+// HotSpanHandoff is a hotSpan. Without it, each new leader would split a hot key's range again.
+type HotSpanHandoff struct {
+	Start         []byte        `json:"start,omitempty"`
+	End           []byte        `json:"end,omitempty"`
+	UselessSplits int           `json:"useless_splits,omitempty"`
+	SeenAgo       time.Duration `json:"seen_ago_ns"`
+}
+
+// handOver leaves out the spans that are ignored by now, and then the oldest if the keys are long.
+func (s hotSpans) handOver(now time.Duration) (spans []HotSpanHandoff) {
+	keyBytes := 0
+	for _, span := range slices.Backward(s) {
+		if now-span.seenAt > pinFor {
+			continue
+		}
+		keyBytes += len(span.start) + len(span.end)
+		if keyBytes > maxHandedKeyBytes {
+			break
+		}
+		spans = append(spans, HotSpanHandoff{
+			slices.Clone(span.start), slices.Clone(span.end), span.uselessSplits, now - span.seenAt,
+		})
+	}
+	slices.Reverse(spans)
+	return spans
+}
+
+func (s *hotSpans) inherit(spans []HotSpanHandoff, madeAt time.Duration) {
+	for _, h := range spans {
+		s.add(hotSpan{h.Start, h.End, h.UselessSplits, madeAt - h.SeenAgo})
+	}
+}
+
 // Handoff returns what a successor should Inherit. It shares no memory with the planner.
 func (p *Planner) Handoff() Handoff {
 	s := &p.takeover
@@ -151,6 +187,7 @@ func (p *Planner) Handoff() Handoff {
 		}
 	}
 	h.Pins = p.pins.handOver(p.now)
+	h.HotSpans = p.hotSpans.handOver(p.now)
 	p.handOverTasks(&h)
 	return h
 }
@@ -239,6 +276,7 @@ func (p *Planner) Inherit(h Handoff, age time.Duration) {
 		s.copies[each.Range] = each
 	}
 	p.pins.inherit(h.Pins, madeAt)
+	p.hotSpans.inherit(h.HotSpans, madeAt)
 	s.waiting = slices.Compact(slices.Sorted(slices.Values(h.Waiting)))
 	for _, id := range s.waiting {
 		p.ranges.Watch(id)
