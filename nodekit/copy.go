@@ -208,7 +208,4 @@ func (cs *copies) list(self NodeID, f *protocol.Figures) {
 			})
 		}
 	}
-	if len(f.Inherited) > model.MaxInherited {
-		f.Inherited = nil // The coordinator would read only some of them.
-	}
 }

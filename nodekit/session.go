@@ -223,6 +223,7 @@ func (t *tracker) figures() protocol.Figures {
 		Node: protocol.Node{
 			Latency:             own.Latency,
 			CopyBytesPerS:       n.config.CopyBytesPerS,
+			MaxCopies:           model.MaxCopies,
 			HighestTimestamp:    max(own.HighestTimestamp, protocol.NoTimestamp),
 			HighestID:           max(own.HighestID, uint64(n.id)),
 			Collected:           own.Collected,

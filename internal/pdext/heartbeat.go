@@ -88,6 +88,7 @@ func (h Heartbeat) NodeStats() rangemap.NodeStats {
 		CopyBytesPerS:       signed(h.CopyBytesPerS),
 		CopiesIn:            int(s.GetReceivingSnapCount()),
 		CopiesOut:           int(s.GetSendingSnapCount()),
+		MaxCopies:           int(h.MaxCopies),
 		Inherited:           h.Inherited,
 		Advancing:           h.Advancing,
 		DetectsDownReplicas: h.DetectsDownReplicas,

@@ -52,7 +52,7 @@ func (b bytesInFlight) admits(bytes uint64) bool {
 }
 
 func newCatchUps() catchUps {
-	return catchUps{limiter: rate.NewLimiter(rate.Inf, engine.ChunkBytes), most: maxCopies}
+	return catchUps{limiter: rate.NewLimiter(rate.Inf, engine.ChunkBytes), most: maxCatchUps}
 }
 
 // setRate takes 0 for the node's own limit. A low rate goes to few copies, since each makes its
@@ -60,12 +60,12 @@ func newCatchUps() catchUps {
 func (c *catchUps) setRate(bytesPerS, nodeBytesPerS uint64) {
 	if bytesPerS == 0 {
 		c.limiter.SetLimit(rate.Inf)
-		c.most = maxCopies
+		c.most = maxCatchUps
 		return
 	}
 	c.limiter.SetLimit(rate.Limit(bytesPerS))
 	oneCopy := max(nodeBytesPerS/catchUpShare, 1)
-	c.most = max(int(min(bytesPerS/oneCopy, maxCopies))+1, minCatchUps)
+	c.most = max(int(min(bytesPerS/oneCopy, maxCatchUps))+1, minCatchUps)
 }
 
 // isPaced is false for a learner, whose copy has a grant, and for a voter that a majority needs.

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/traffic"
 	"github.com/ledgerline/meridian/internal/version"
+	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 	"github.com/ledgerline/meridian/nodekit/uplink"
 )
@@ -184,6 +185,7 @@ func (n *node) stats() pdext.Heartbeat {
 	h.Node = protocol.Node{
 		Latency:             n.meter.Latency(),
 		CopyBytesPerS:       n.CopyBytesPerS,
+		MaxCopies:           model.MaxCopies,
 		HighestTimestamp:    max(n.highest.Newest, protocol.NoTimestamp),
 		Collected:           n.highest.Horizon,
 		HighestID:           n.highestID,

@@ -3,8 +3,10 @@ package model
 import "time"
 
 const (
-	// MaxInherited bounds the copies that a heartbeat lists as inherited from an earlier leader.
-	// The reference node runs 8 copies each way at most.
+	// MaxCopies is the most that a coordinator has a node send at once, or receive.
+	MaxCopies = 64
+	// MaxInherited bounds the copies that a heartbeat lists as inherited from an earlier leader. A
+	// node with more sends no list, and is taken to use its whole budget. So many are all small.
 	MaxInherited = 16
 	// MaxAdvancing bounds those that it lists as advancing, with the learners that are catching up
 	// with the log after their copies.

@@ -31,7 +31,7 @@ type Figures struct {
 func (f Figures) EncodeStats() *pdpb.StoreStats {
 	stats := *f.Stats
 	setNode(&stats, f.Node)
-	if f.Inherited != nil {
+	if f.Inherited != nil && len(f.Inherited) <= model.MaxInherited {
 		addInheritedCopies(&stats, f.Inherited)
 	}
 	if f.Advancing != nil {

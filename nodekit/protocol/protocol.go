@@ -155,6 +155,9 @@ type Node struct {
 	// CopyBytesPerS is how fast the node can send copies, and also receive them. It counts the
 	// sizes that ranges report, which in the lab may exceed the bytes really stored.
 	CopyBytesPerS uint64
+	// MaxCopies is how many copies it can send at once, each at its own rate, and also receive. A
+	// node that gives 0 gets four.
+	MaxCopies uint16
 	// HighestTimestamp and HighestID are the highest that the node has seen. Everything that the
 	// coordinator issues should be above them. A HighestTimestamp of 0 tells nothing, so a node
 	// that knows that it has stored none gives NoTimestamp.
@@ -187,19 +190,21 @@ func setNode(stats *pdpb.StoreStats, n Node) {
 		detectsDown = 1
 	}
 	stats.XXX_unrecognized = tuple.Field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
-		n.HighestTimestamp, n.HighestID, detectsDown, n.Collected, uint64(n.Ailments))
+		n.HighestTimestamp, n.HighestID, detectsDown, n.Collected, uint64(n.Ailments),
+		uint64(n.MaxCopies))
 }
 
 // nodeOf returns a heartbeat's extras, which are zero if it has none.
 func nodeOf(stats *pdpb.StoreStats) (n Node) {
-	var latency, detectsDown, ailments uint64
+	var latency, detectsDown, ailments, maxCopies uint64
 	if stats != nil {
 		tuple.Read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS,
-			&n.HighestTimestamp, &n.HighestID, &detectsDown, &n.Collected, &ailments)
+			&n.HighestTimestamp, &n.HighestID, &detectsDown, &n.Collected, &ailments, &maxCopies)
 	}
 	n.Latency = time.Duration(latency)
 	n.DetectsDownReplicas = detectsDown != 0
 	n.Ailments = Ailments(ailments)
+	n.MaxCopies = uint16(maxCopies)
 	return n
 }
 

@@ -25,7 +25,7 @@ func overTheWire[T any, M interface {
 
 func TestExtrasSurviveTheWire(t *testing.T) {
 	fence := model.Fence{Generation: 2, Term: 9}
-	node := Node{1, 2, 3, 4, 5, true, LogFailing}
+	node := Node{1, 2, 64, 3, 4, 5, true, LogFailing}
 	join := Join{5, 6}
 	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader)}
 	heartbeat := &pdpb.StoreHeartbeatRequest{

@@ -20,9 +20,9 @@ const (
 	// lookahead is how many of a node's ranges are tried, in search of one whose possible targets
 	// are not all busy.
 	lookahead = 4
-	// drainSlotEvery is how often a drain may use one more of a source's copy slots. It is about
-	// the time that one copy takes.
-	drainSlotEvery = 10 * time.Second
+	// drainSlotEvery is how often a drain may use another quarter of a source's copy slots. It is
+	// about the time that a large copy takes.
+	drainSlotEvery = copyLasts * 5 / 2
 )
 
 // review brings one range's task up to date. It advances the range's move if there is one, and
@@ -154,8 +154,8 @@ func (p *Planner) shareBacklogs() {
 		if first, ok := queue.Min(); !ok || !first.need.Reason.Cause.urgent() {
 			continue
 		}
-		for range 2 * copySlots {
-			if queue.Len() == 0 || n.lightMoves >= copySlots {
+		for range 2 * largeCopies {
+			if queue.Len() == 0 || n.lightMoves >= largeCopies {
 				break
 			}
 			t, _ := queue.GetAt(p.random.IntN(queue.Len()))
@@ -177,7 +177,7 @@ func (p *Planner) shareBacklogs() {
 func (n *node) hasLongerBacklogThan(other *node) bool {
 	own := n.copyQueue.Len() + n.out.copies - n.lightMoves
 	theirs := other.copyQueue.Len() + other.out.copies
-	return own > theirs+theirs/8+copySlots/2
+	return own > theirs+theirs/8+largeCopies/2
 }
 
 // maySend says whether the first copy in a node's queue has room to leave the node. This cheap test
@@ -187,11 +187,12 @@ func (p *Planner) maySend(n *node) bool {
 	admitsShare := func(a *account) bool {
 		return a.admits(a.shareOf(first.bytes, p.budgets.partsFor(first.bytes)))
 	}
-	return ok && n.Fresh && n.out.hasFreeSlot() && p.drainMayUseSlot(n, first) &&
+	hasSlots := ok && n.out.freeSlots() >= p.budgets.slotsFor(n, n, first.bytes)
+	return hasSlots && n.Fresh && p.drainMayUseSlot(n, first) &&
 		n.out.admits(first.bytes) && admitsShare(&n.rack.out) && admitsShare(&p.budgets.cluster)
 }
 
-// drainMayUseSlot gives a drain a slow start, by opening a source's slots to it one at a time. A
+// drainMayUseSlot gives a drain a slow start, by opening a source's slots to it in steps. A
 // drain is in no hurry, and is often begun together with other work that takes nodes away. When a
 // copy ends while one of the range's nodes is away, that node's replica is the one that is dropped,
 // and the draining node's must be copied again. For other tasks it returns true.
@@ -201,7 +202,7 @@ func (p *Planner) drainMayUseSlot(source *node, t *task) bool {
 		return true
 	}
 	drainingFor := p.now - p.node(why.Node).drainingSince
-	return drainingFor >= time.Duration(source.out.copies)*drainSlotEvery
+	return drainingFor >= time.Duration(source.out.slots/mostSlots)*drainSlotEvery
 }
 
 // mostUrgentSource returns the index of the source with the most urgent copy. Among equals it picks

@@ -105,10 +105,10 @@ func (p *Planner) dominantSenders() map[*node]bool {
 			sum := held[holding{r.source, a}]
 			sum.reserved.add(Budget{r.BytesPerS, r.chargedBytes[i]}, +1)
 			if a == &r.target.in && !r.isLong {
-				sum.copies++
+				sum.slots += r.slots
 			}
 			held[holding{r.source, a}] = sum
-			if sum.reserved.BytesPerS > a.limit.BytesPerS/2 || sum.copies > copySlots/2 ||
+			if sum.reserved.BytesPerS > a.limit.BytesPerS/2 || sum.slots > copySlots/2 ||
 				sum.reserved.BytesInFlight > a.limit.BytesInFlight/2 {
 				dominant[r.source] = true
 			}

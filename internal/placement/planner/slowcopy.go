@@ -34,6 +34,37 @@ func (c *copyRecord) noteLate(partner rangemap.NodeID, until time.Duration) {
 type copySpeed struct {
 	declaresSlow   bool
 	sent, received copyRecord
+	// earned is how many more than largeCopies it may run at once.
+	earned int
+}
+
+// copyWindow is how many copies a node may send at once, or receive. Many copies only help a node
+// that keeps up with its budget. On slower hardware they would all be late, and be moved from node
+// to node. So the window follows the rule of TCP's slow start. A node that does not say how many
+// copies it can run may not keep to their rates either, and its window never opens.
+func (n *node) copyWindow() int {
+	return max(min(largeCopies+n.copySpeed.earned, n.Stats.MaxCopies), largeCopies)
+}
+
+// noteCopy quadruples the window in each round of prompt copies, and halves it for a slow one. A
+// copy that ran nearly alone shows nothing about a full window.
+func (n *node) noteCopy(wasPrompt bool) {
+	switch {
+	case !wasPrompt:
+		n.copySpeed.earned /= 2
+	case 2*max(n.in.copies, n.out.copies) > n.copyWindow():
+		n.copySpeed.earned = min(n.copySpeed.earned+3, copySlots-largeCopies)
+	}
+}
+
+// closeIdleWindows must be called once in each surveyEvery. What the hardware bore a while ago may
+// not hold for the next repair.
+func (t *nodeTable) closeIdleWindows() {
+	for _, n := range t.all {
+		if n.in.copies+n.out.copies == 0 {
+			n.copySpeed.earned /= 2
+		}
+	}
 }
 
 // isSlow lets evidence in either direction count for both, since they share a disk and a link.
@@ -79,6 +110,9 @@ func (p *Planner) gradeCopy(r *rangemap.Range, m *move, arrived, late bool) {
 	m.graded = true
 	source := p.node(m.source)
 	target := p.node(m.To)
+	wasPrompt := arrived && p.now < m.lateAt-lateAfter+copyLasts
+	source.noteCopy(wasPrompt)
+	target.noteCopy(wasPrompt)
 	learner, added := r.On(m.To)
 	switch {
 	case arrived && p.now < m.lateAt:

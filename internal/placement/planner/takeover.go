@@ -195,9 +195,11 @@ func (p *Planner) chargeInherited() {
 			isNamedAsSender[c.From] = true
 			// What a throttle withholds from the copy must not go to further ones before it is
 			// adopted.
-			c.BytesPerS = max(c.BytesPerS, p.budgets.slotBytesPerS(p.node(c.From), p.node(c.To)))
-			for _, a := range p.reservationFor(c).accounts {
+			reserved := p.reservationFor(c)
+			c.BytesPerS = max(c.BytesPerS, p.budgets.firstBytesPerS(&reserved))
+			for _, a := range reserved.accounts {
 				a.inherited++
+				a.inheritedSlots += reserved.slots
 				a.assume(Budget{c.BytesPerS, c.Bytes})
 			}
 		}

@@ -332,7 +332,7 @@ func (p *Planner) throttledBytesPerS(r *rangemap.Range, m *move) int64 {
 	full := m.BytesPerS
 	if m.Reason.Cause == Adopted {
 		// Its rate may have been throttled already, and must not shrink with every failover.
-		full = max(full, p.budgets.slotBytesPerS(source, m.reservation.target))
+		full = max(full, p.budgets.firstBytesPerS(m.reservation))
 	}
 	return min(max(int64(share*float64(full)), neededBytesPerS(r), 1), m.BytesPerS)
 }

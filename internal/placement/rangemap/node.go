@@ -62,6 +62,8 @@ type NodeStats struct {
 	CopyBytesPerS int64 `json:"copy_bytes_per_s"`
 	CopiesIn      int   `json:"copies_in"`
 	CopiesOut     int   `json:"copies_out"`
+	// MaxCopies is how many copies it can run at once, each way, or 0 if it did not say.
+	MaxCopies int `json:"max_copies,omitempty"`
 	// Inherited has the copies that the node sends or receives on an earlier leader's orders. It
 	// is nil, and not just empty, if the node has sent no list.
 	Inherited []Copy `json:"-"`

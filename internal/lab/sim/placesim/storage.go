@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 // This file has what the storage nodes do: they carry out steps, elect leaders, and send copies.
@@ -303,6 +304,9 @@ func (w *World) inheritedCopies(n *node) []rangemap.Copy {
 			listed.BytesPerS = c.limitBytesPerS
 		}
 		copies = append(copies, listed)
+	}
+	if len(copies) > model.MaxInherited {
+		return nil
 	}
 	return copies
 }
