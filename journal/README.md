@@ -136,6 +136,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [replacing-a-dead-voter](replacing-a-dead-voter.md) | Why a dead voter is replaced by joint consensus. |
 | [dead-zone](dead-zone.md) | Why a silent zone is waited for, and what is repaired meanwhile. |
 | [rules-for-zones](rules-for-zones.md) | How rules give zones their counts and leaders their order. |
+| [copy-slots](copy-slots.md) | Why small ranges are copied many at a time, and only by nodes that keep up. |
+| [spreading-a-span](spreading-a-span.md) | How ranges that are split ahead of a sale are dealt out, and kept so. |
 | [balancing](balancing.md) | How balancing comes to rest, and does not undo the moves for load. |
 | [growth](growth.md) | How bulk loads, appends and new nodes are handled. |
 | [copysets](copysets.md) | Why replicas are placed freely, and not on a few sets of nodes. |

@@ -1676,3 +1676,10 @@ These changes were not named above:
 | The mutant "later changes are confirmed too" | Two fields became one, so it now also keeps a reported range fresh. | It is a larger fault than before, with the same test and message. |
 | `TestSimulator` and its variants in `internal/store` | They damage no further disk while a key has no route. Seed 259 took a second replica from the half of a split that had yet to report. | Yes. That range had lost its majority, which P4 does not cover. |
 | The tests of `internal/store` that ask whether a replica is down | Their coordinator adds [the leader's list of unheard peers](zone-as-news.md), as the real one does. The test of a leader that is cut off now sees a repeated report by its term. | Yes. |
+
+## Deals and copy slots
+
+| test | what changed | as strict? |
+|---|---|---|
+| `TestScatterAndSplitRegionsSendCommands` | It scatters two ranges that share their nodes, since [one range is even by itself](spreading-a-span.md). | Yes. It awaits the same command. |
+| The transcript `stand-ins` | Repair chooses other targets now, so it asks to merge ranges 27 and 28, which lie as 2 and 3 did. | Yes. It shows the same two refusals. |

@@ -21,6 +21,9 @@ type rangeCmd struct {
 	Show     explainRangeCmd  `cmd:"" help:"Show one range, by ID or by key."`
 	Hot      rangeHotCmd      `cmd:"" help:"List the busiest ranges."`
 	Split    rangeSplitCmd    `cmd:"" help:"Split a range, at a key or in half."`
+	Spread   rangeSpreadCmd   `cmd:"" help:"Split a span of keys ahead of its load, and keep its ranges evenly spread."`
+	Spreads  rangeSpreadsCmd  `cmd:"" help:"List the spans that are kept spread."`
+	Unspread rangeUnspreadCmd `cmd:"" help:"Stop keeping a span spread."`
 	Merge    rangeMergeCmd    `cmd:"" help:"Merge a range into a neighbour."`
 	Move     rangeMoveCmd     `cmd:"" help:"Move a replica to another node."`
 	Transfer rangeTransferCmd `cmd:"" help:"Transfer a range's leadership to another of its replicas."`

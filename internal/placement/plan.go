@@ -72,6 +72,7 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	}
 	policy.KeepsSurplus = HoldsDeletions(records)
 	l.planner = planner.New(m, policy, rand.Uint64())
+	l.planner.Dealer.Wall = l.wall
 	l.planner.RecallNamedLeavers(named)
 	l.planner.UseLinks(l.hears)
 	l.planner.UseCuts(l.cannotHear)

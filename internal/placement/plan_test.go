@@ -228,7 +228,7 @@ func TestScatterAndSplitRegionsSendCommands(t *testing.T) {
 
 	scattered, err := a.pd.ScatterRegion(g.ctx, &pdpb.ScatterRegionRequest{
 		Header:    header(),
-		RegionsId: []uint64{400, 999},
+		RegionsId: []uint64{400, 100, 999},
 	})
 	g.accepted(scattered, err)
 	want(t, "not scattered", scattered.FailedRegionsId, []uint64{999})

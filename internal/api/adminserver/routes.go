@@ -94,6 +94,10 @@ func (s *Server) routes() []router.Route {
 		route("GET /api/moves", readers, withPlacement(listMoves)),
 		route("POST /api/moves", admins, withPlacement(requestMove)),
 		route("POST /api/ranges/{id}/cancel", admins, withPlacement(cancelMove)),
+		route("POST /api/ranges/split", admins, withPlacement(splitRanges)),
+		route("GET /api/spreads", readers, withPlacement(s.listSpreads)),
+		route("POST /api/spreads", admins, withPlacement(s.putSpread)),
+		route("POST /api/spreads/remove", admins, withPlacement(s.removeSpread)),
 
 		// The placement policy.
 		route("GET /api/rules", readers, withPlacement(onceSaved(query.FromPolicy(rulesOf)))),

@@ -133,7 +133,7 @@ func (p *Planner) balanceDisks() {
 func (p *Planner) shedReplica(from *node, emptiestFirst []ranked) (busy int) {
 	for i := 0; i < rangesSampled && busy < lookahead; i++ {
 		r := p.sample(from)
-		if !p.mayBalance(&r) {
+		if !p.mayBalance(&r) || !p.isStable(&r) {
 			continue
 		}
 		to, exists := p.emptierNode(&r, from, emptiestFirst)
@@ -204,7 +204,8 @@ func (p *Planner) balanceLeaders() {
 		for i := 0; i < rangesSampled && band.excludes(n.leaders()); i++ {
 			r := p.sample(n)
 			from := p.node(r.Leader)
-			if !from.fit() || from.lightMoves >= maxLightMoves || !p.mayBalanceLead(&r) {
+			isMovable := p.mayBalance(&r) && p.isSteady(&r)
+			if !from.fit() || from.lightMoves >= maxLightMoves || !isMovable {
 				continue
 			}
 			to := p.bestNextLeader(&r)
@@ -220,7 +221,11 @@ func (p *Planner) balanceLeaders() {
 // mayLead says whether an optional transfer of leadership to a node would do no harm, so that
 // nothing will want to undo it.
 func (p *Planner) mayLead(r *rangemap.Range, to *node) bool {
+	return !p.pins.wasMovedOff(r.ID, to) && p.couldLead(r, to)
+}
+
+// couldLead is mayLead without regard to the range's past moves.
+func (p *Planner) couldLead(r *rangemap.Range, to *node) bool {
 	reliable := to.fit() && !to.overdue && p.now >= to.backoffUntil && !p.copiesSlowly(to)
-	return reliable && !p.pins.wasMovedOff(r.ID, to) && !p.wouldHeat(to, leaderWeight(r)) &&
-		p.ranksAllow(r, to)
+	return reliable && !p.wouldHeat(to, leaderWeight(r)) && p.ranksAllow(r, to)
 }

@@ -19,7 +19,8 @@ import (
 // changes are checked against the present nodes. Otherwise an outage that made an old rule
 // impossible would prevent every change of the settings.
 func (p *Planner) CheckPolicy(next Policy) error {
-	if err := cmp.Or(next.Settings.Validate(), next.Rules.Validate()); err != nil {
+	err := cmp.Or(next.Settings.Validate(), next.Rules.Validate(), next.CheckDeals())
+	if err != nil {
 		return err
 	}
 	p.survey()

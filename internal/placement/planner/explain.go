@@ -239,6 +239,9 @@ func (p *Planner) ExplainRange(id rangemap.RangeID) (Explanation, error) {
 		if span := p.uselessSplitOf(&r); span != nil && span.uselessSplits+1 >= maxUselessSplits {
 			e.add(Reason{Cause: HotKey})
 		}
+		if p.Dealer.keeps(&r) {
+			e.add(Reason{Cause: Kept})
+		}
 		e.add(Reason{Cause: Settled})
 	}
 	if t != nil {

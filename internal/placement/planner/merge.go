@@ -69,12 +69,12 @@ func (s *smallRanges) isMergeCandidate(r *rangemap.Range, now time.Duration) boo
 // The other stays where it is, and accepts no other partner. Otherwise each range in a row of small
 // ones would chase the replicas of the next.
 func (p *Planner) mergeNeed(r *rangemap.Range) (wait need) {
-	if !p.small.isMergeCandidate(r, p.now) {
+	if !p.small.isMergeCandidate(r, p.now) || p.Dealer.keeps(r) {
 		return need{}
 	}
 	for _, other := range p.neighbours(r) {
 		if !p.small.isMergeCandidate(&other, p.now) || meetAtGuard(r, &other) ||
-			p.rules.at(other.Start) != p.rules.at(r.Start) {
+			p.rules.at(other.Start) != p.rules.at(r.Start) || p.Dealer.keeps(&other) {
 			continue
 		}
 		mine := p.mergePartner(r.ID)

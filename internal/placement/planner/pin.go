@@ -44,7 +44,7 @@ type pinTable struct {
 	nextExpiryAt time.Duration
 	// recent lists the ranges that were pinned last, since a Handoff has no time to visit all pins.
 	recent []rangemap.RangeID
-	// parted lists the ranges that have lost their partners, and have yet to be reviewed.
+	// parted lists the ranges that have lost their partners or deals, and have yet to be reviewed.
 	parted []rangemap.RangeID
 }
 
@@ -160,12 +160,7 @@ func (t *pinTable) nextParted() (rangemap.RangeID, bool) {
 	return id, true
 }
 
-// mayBalance says whether disk balance or leader balance may move a range.
+// mayBalance is false for a range that something else than balance is placing.
 func (p *Planner) mayBalance(r *rangemap.Range) bool {
-	return !p.pins.of(r.ID).firm && p.mergePartner(r.ID) == 0 && p.isStable(r)
-}
-
-// mayBalanceLead is the same for a range's leadership.
-func (p *Planner) mayBalanceLead(r *rangemap.Range) bool {
-	return !p.pins.of(r.ID).firm && p.mergePartner(r.ID) == 0 && p.isSteady(r)
+	return !p.pins.of(r.ID).firm && p.mergePartner(r.ID) == 0 && !p.Dealer.keeps(r)
 }

@@ -33,6 +33,8 @@ type Policy struct {
 	// InheritsUnwrappedPD says that the setting is on although nobody has ever set it. If that
 	// release drops this, the operator is asked too.
 	InheritsUnwrappedPD bool `json:"inherits_unwrapped_pd,omitempty"`
+	// Deals may include some that are over.
+	Deals []Deal `json:"deals,omitempty"`
 	// KeepsSurplus says that the rules may be out of date, so no range is cut down to its rule. It
 	// is not stored with them (placement/deletions.go).
 	KeepsSurplus bool `json:"-"`
@@ -47,11 +49,15 @@ func DefaultPolicy() Policy {
 // such a member may run.
 func (p Policy) CheckFormatLevel(active int) error {
 	const zonesLevel = 2
+	const dealsLevel = 3
+	const remedy = "%s needs format level %d, and the cluster uses level %d: " +
+		"upgrade every server, and run `meridian upgrade finalize` first"
+	if len(p.Deals) > 0 && active < dealsLevel {
+		return refused(remedy, "keeping a span spread", dealsLevel, active)
+	}
 	if active >= zonesLevel {
 		return nil
 	}
-	const remedy = "%s needs format level %d, and the cluster uses level %d: " +
-		"upgrade every server, and run `meridian upgrade finalize` first"
 	if p.Settings.ZoneWait != 0 {
 		return refused(remedy, "zone_wait", zonesLevel, active)
 	}
@@ -70,6 +76,9 @@ func (p Policy) CheckFormatLevel(active int) error {
 // It is not safe for concurrent use: the caller holds the range map's lock for every call. Nobody
 // else may call the map's TakeChanged, or the planner would miss those reports.
 type Planner struct {
+	// Dealer evens out ranges that were split ahead of their load.
+	Dealer Dealer
+
 	ranges *rangemap.Map
 	policy Policy
 	rules  ruleSet
@@ -140,6 +149,8 @@ func New(ranges *rangemap.Map, policy Policy, seed uint64) *Planner {
 		small:      smallRanges{since: map[rangemap.RangeID]smallSince{}},
 	}
 	p.budgets.settings = &p.policy.Settings
+	p.Dealer = Dealer{Wall: func() time.Time { return time.Time{} }, planner: p}
+	p.Dealer.follow(policy.Deals)
 	p.survey()
 	return p
 }
@@ -152,6 +163,7 @@ func (p *Planner) SetPolicy(policy Policy) {
 	old := p.policy
 	p.policy = policy
 	p.rules = policy.Rules.compile()
+	p.Dealer.follow(policy.Deals)
 	p.survey()
 	p.surveyRules()
 	p.tasks.wakeParked(p.now)
@@ -182,6 +194,7 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
 		p.surveyThrottles()
 		p.surveyShares()
+		p.nodes.closeIdleWindows()
 		p.surveyCatchUps()
 		for _, n := range p.nodes.all {
 			n.pacedTransfers = 0
@@ -198,6 +211,9 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 	p.topUpRates()
 	if !p.nodes.mostlySilent || slices.ContainsFunc(p.nodes.all, p.isLongSilent) {
 		p.serveQueues()
+	}
+	if surveyed {
+		p.Dealer.deal()
 	}
 	if surveyed && p.globalHold().Cause == "" {
 		p.shareBacklogs()

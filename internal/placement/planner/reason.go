@@ -36,6 +36,7 @@ const (
 	DiskBalance     Cause = "disk-balance"
 	LeaderBalance   Cause = "leader-balance"
 	Backlog         Cause = "backlog"
+	Dealt           Cause = "dealt"
 )
 
 // Why a node is not chosen for a replica, or why its leaders are moved off it.
@@ -86,6 +87,7 @@ const (
 	PartialMap    Cause = "partial-view"
 	Busy          Cause = "busy"
 	RepairFirst   Cause = "repair-first"
+	Kept          Cause = "kept"
 )
 
 // priorityOrder lists the causes whose tasks wait in queues, the most important first. Each gets
@@ -135,6 +137,8 @@ var wording = map[Cause]string{
 	DiskBalance:    "node {node} is fuller than the rest",
 	LeaderBalance:  "node {node} leads more ranges than the rest",
 	Backlog:        "node {node} has more repairs to send than the other live replica's node",
+	Dealt:          "node {node} has more than its share of the ranges that are being spread",
+	Kept:           "it is kept spread, so it is neither merged nor moved for balance",
 	Unheard:        "node {node} has not reported to this leader yet",
 	Overdue:        "node {node} has missed its last reports",
 	Silent:         "node {node} has been silent for {time}",

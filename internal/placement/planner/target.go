@@ -34,7 +34,7 @@ type vacancy struct {
 	needsPreferred bool
 	// urgent is set for a repair, which makes do with a worse node than other moves would.
 	urgent bool
-	// optional is set for balance and heat, which can do without the move.
+	// optional is set for balance, heat and deals, which can do without the move.
 	optional bool
 }
 
@@ -53,7 +53,7 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 		// A replica that is away is expected back, so the new one keeps apart from it too.
 		v.staying = v.others
 	}
-	v.optional = cause == DiskBalance || cause == Hot
+	v.optional = cause == DiskBalance || cause == Hot || cause == Dealt
 	switch {
 	case v.urgent || cause == Draining || cause == WrongLabels || cause == SpreadBroken:
 		v.maxCrowding = math.MaxInt

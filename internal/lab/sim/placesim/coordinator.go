@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/model"
 )
 
 const (
@@ -63,6 +64,7 @@ func (w *World) beginTerm() {
 		c.ranges.Backdate(id, silence)
 	}
 	c.planner = planner.New(c.ranges, w.policy, w.Seed+c.term)
+	c.planner.Dealer.Wall = w.wall
 	c.planner.RecallNamedLeavers(w.namedLeavers)
 	w.tellOfLinks()
 	if c.handoff != nil && w.now-c.stopped < handoffLifetime {
@@ -136,6 +138,7 @@ func (w *World) statsOf(n *node) rangemap.NodeStats {
 		DetectsDownReplicas: true,
 		Latency:             w.reportedLatency(n),
 		CopyBytesPerS:       w.declaredBytesPerS(n),
+		MaxCopies:           model.MaxCopies,
 		CopiesIn:            n.in.copies,
 		CopiesOut:           n.out.copies,
 		Inherited:           w.inheritedCopies(n),

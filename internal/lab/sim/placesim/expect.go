@@ -11,6 +11,7 @@ type expectCmd struct {
 	Cool     expectCoolCmd     `cmd:"" help:"No node is much busier than the mean, and no move has been undone."`
 	Placed   expectPlacedCmd   `cmd:"" help:"Until every range has the zones and the leader that its rule asks for."`
 	Drained  expectDrainedCmd  `cmd:"" help:"Until every draining node is empty."`
+	Dealt    expectDealtCmd    `cmd:"" help:"Until no node has a tenth more or less than its share of the parts."`
 	Counted  expectCountedCmd  `cmd:"" help:"Until the planner's counts of ranges are true."`
 	Still    expectStillCmd    `cmd:"" help:"Nothing moves."`
 }

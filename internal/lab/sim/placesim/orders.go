@@ -62,7 +62,9 @@ func (w *World) judgeByOrders(r *keyRange, step planner.Step) {
 	o := &w.orders
 	o.lastStepAt[r] = w.now
 	// A range that splits by itself gives its learner to both halves.
-	if o.finishing[r] == 0 && (step.Reason.Cause == planner.Requested || r.hasLearner()) {
+	isAsked := step.Reason.Cause == planner.Requested ||
+		w.coordinator.planner.Dealer.IsScattering(r.id)
+	if o.finishing[r] == 0 && (isAsked || r.hasLearner()) {
 		o.finishing[r] = voters(r.replicas)
 	}
 	if r.epoch != step.Epoch {

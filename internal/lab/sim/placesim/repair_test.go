@@ -167,3 +167,29 @@ func TestTheTimeLeftComesFromCopiesThatHaveFinished(t *testing.T) {
 		t.Logf("status promised %v, and the repair took %v more", promised, took)
 	}
 }
+
+// loseRack returns how long the repair of a rack took, in seconds, and how many steps it needed.
+func loseRack(t *testing.T, rangeMB, hardwareMB int) (seconds float64, steps int) {
+	w := playClean(t, 1, fmt.Sprintf(`
+		cluster --nodes 12 --racks 6 --ranges %d --range-mb %d --load 0 --uneven 0.5 --delay 500ms
+		set --repair-wait 10s --rack-wait 10s
+		sicken --rack 1,2,3,4,5,6 --copy-mb %d
+		run 1m
+		kill --rack 1
+		expect repaired`, 28_800/rangeMB, rangeMB, hardwareMB))
+	return w.Report().RepairS, int(w.Report().Steps)
+}
+
+func TestSmallRangesAreRepairedNearlyAsFastAsLargeOnes(t *testing.T) {
+	large, _ := loseRack(t, 96, 100)
+	if small, _ := loseRack(t, 4, 100); small > 1.3*large {
+		t.Errorf("small ranges took too long: %v s, and large ones %v s", small, large)
+	}
+}
+
+// The nodes can copy a tenth of their budget, so the rack's 14 GB need 180 s at least.
+func TestSlowHardwareIsNotGivenManyCopiesAtOnce(t *testing.T) {
+	if seconds, steps := loseRack(t, 16, 8); seconds > 260 {
+		t.Errorf("the copies got in each other's way: %v s, and %d steps", seconds, steps)
+	}
+}

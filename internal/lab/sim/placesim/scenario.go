@@ -45,6 +45,7 @@ type language struct {
 	Drain       drainCmd       `cmd:"" help:"Drain nodes."`
 	Maintenance maintenanceCmd `cmd:"" help:"Put nodes into maintenance."`
 	Request     requestCmd     `cmd:"" help:"Ask for a move by hand."`
+	Spread      spreadCmd      `cmd:"" help:"Split a range into parts, and have those dealt out."`
 
 	Expect  expectCmd  `cmd:"" help:"Let time pass, and judge what happens."`
 	Explain explainCmd `cmd:"" help:"Print the planner's reasons for a range, a node or the cluster."`

@@ -65,6 +65,8 @@ type World struct {
 	coordinator   coordinator
 	commandDelays commandDelays
 	policy        planner.Policy
+	// parts are the ranges of the last spread.
+	parts []*keyRange
 	// namedLeavers outlasts every coordinator, as the policy does.
 	namedLeavers []planner.NamedLeaver
 	judge        judge
