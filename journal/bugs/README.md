@@ -215,6 +215,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [fifth-voter](fifth-voter.md): an old disk does not ask a learner that has become the fifth voter.
 - [foreign-node-blocks-restart](foreign-node-blocks-restart.md): a storage node could not start while another cluster's node had its old address.
 - [forgotten-attestation](forgotten-attestation.md): a storage node that is killed forgets that a peer has just verified its disk.
+- [forgotten-commit](forgotten-commit.md): a leader that is put back with its memory reads past a write that it had confirmed.
 - [fourth-voter](fourth-voter.md): a write beside a promotion was on only two disks of four.
 - [killed-while-starting](killed-while-starting.md): a node that was killed as it started then waited for a dead peer.
 - [late-answers](late-answers.md): a node that is put back with its memory takes an old answer for a new read.
