@@ -47,6 +47,8 @@ type benchCmd struct {
 
 	Gaps benchGapsCmd `cmd:"" help:"Measure how long transfers stop for a silent node or zone."`
 
+	ZoneLoss benchZoneLossCmd `cmd:"" help:"Measure how long payments pause as a full zone goes and returns."`
+
 	Repair benchRepairCmd `cmd:"" help:"Measure how long repair takes, and what it costs the bank."`
 	Worker benchWorkerCmd `cmd:"" hidden:""`
 }
