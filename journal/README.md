@@ -150,6 +150,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [taking-the-node-apart](taking-the-node-apart.md) | Which package and which goroutine owns each part of the node, and how the moves were checked. |
 | [resting-replicas](resting-replicas.md) | Why an idle node looks at no replica, and a restarted one wakes few. |
 | [waking-in-turn](waking-in-turn.md) | Why the return of a zone stopped transfers, and how idle ranges now yield. |
+| [elections-in-lists](elections-in-lists.md) | How thousands of idle ranges change their leaders without waking, and what else a lost zone cost. |
 | [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
 | [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |
 | [every-write-has-a-timestamp](every-write-has-a-timestamp.md) | Why raw writes and `DeleteRange` are refused, and how stored raw keys are converted. |

@@ -1683,3 +1683,13 @@ These changes were not named above:
 |---|---|---|
 | `TestScatterAndSplitRegionsSendCommands` | It scatters two ranges that share their nodes, since [one range is even by itself](spreading-a-span.md). | Yes. It awaits the same command. |
 | The transcript `stand-ins` | Repair chooses other targets now, so it asks to merge ranges 27 and 28, which lie as 2 and 3 did. | Yes. It shows the same two refusals. |
+## Elections in lists
+
+| test | what changed | as strict? |
+|---|---|---|
+| The simulator's mutant "a leader serves before it has applied" | It also removes a read's wait for stored entries, which [now hides](bugs/forgotten-commit.md) that flaw from clients. | It is a larger fault, with the same verdict. |
+| The storage simulator's runs that switch the format level | They go on from level 2 to the newest, a few seconds later. | They meet more, and spend less time at level 2. |
+| The tests in `waking_test.go` | They schedule every replica themselves, with no head start for the lists. One peer's word that it took the node for dead no longer does that. | Yes. The assertions are unchanged. |
+| `TestAnswersToAPeerAreShort` | Its false list names range 1 in term 1, since the term 0 now takes a range out of a list. | Yes. |
+| `TestAnIdleNodeAsksNoReplicaAndSendsNoList` | It ages the acks where it deleted them, and `checkResting` also compares acks with the lists. | Stricter. |
+| Mutants of resting, waking, following and the notaries | They quote the moved lines of the same safeguards. | Yes, by the same tests. |

@@ -30,7 +30,7 @@ var (
 		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",
 		"internal/roll", "internal/gc", "internal/outage",
 		"internal/seats", "internal/placement/pins", "internal/store/suspicion",
-		"internal/consensus/lease", "nodekit/model",
+		"internal/consensus/lease", "nodekit/model", "internal/store/listvote",
 	}
 
 	// layers go from the inside out. A package may import its own layer and those before it.

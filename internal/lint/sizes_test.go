@@ -23,7 +23,7 @@ const namedDurations = "named durations"
 // product. Lower a figure when the code shrinks, and never raise one.
 var sizes = map[string]int{
 	"internal/consensus/leadership.Node": 343,
-	"internal/store.node":                295,
+	"internal/store.node":                260,
 	"internal/placement/planner.Planner": 277,
 	"internal/placement.Leader":          197,
 

@@ -22,7 +22,7 @@ func (n *node) backlogStart(r *replica) uint64 {
 	start := uint64(math.MaxUint64)
 	for id, f := range r.group.followers {
 		peer := r.Peer(id)
-		if f.needsAfter >= r.Base && peer != nil && n.alive(peer) && !f.down {
+		if f.needsAfter >= r.Base && peer != nil && n.peers.alive(peer) && !f.down {
 			start = min(start, f.needsAfter)
 		}
 	}

@@ -107,10 +107,10 @@ func TestANodesReturnDoesNotFillTheOtherNodesMemory(t *testing.T) {
 		h.inspect(func(n *node) {
 			delete(n.peers.silent, 3)
 			for _, r := range n.replicas {
-				n.reviewQuiescence(r)
+				n.waking.reviewQuiescence(r)
 			}
 			for range ranges {
-				n.wakeScheduled()
+				n.waking.wakeScheduled()
 			}
 			for r := range n.groups.awake {
 				loaded += r.group.logBytes

@@ -32,18 +32,19 @@ func (p *process) collect(ctx context.Context, ranges *ranges) {
 }
 
 func (p *process) listForCollector(ctx context.Context) ([]collector.Replica, error) {
-	return await(ctx, p, func(n *node, finish func([]collector.Replica)) {
-		replicas := make([]collector.Replica, 0, len(n.replicas))
-		for id, r := range n.replicas {
-			listed := collector.Replica{Start: r.Region.StartKey, End: r.Region.EndKey}
-			if r.leads() {
-				epoch := r.Region.RegionEpoch
-				listed.Route = &kvrpcpb.Context{RegionId: id, RegionEpoch: epoch, Peer: r.self}
-			}
-			replicas = append(replicas, listed)
+	var replicas []collector.Replica
+	err := p.visitReplicas(ctx, func(_ *node, r *replica) {
+		listed := collector.Replica{Start: r.Region.StartKey, End: r.Region.EndKey}
+		if r.leads() {
+			epoch := r.Region.RegionEpoch
+			listed.Route = &kvrpcpb.Context{RegionId: r.id(), RegionEpoch: epoch, Peer: r.self}
 		}
-		finish(replicas)
+		replicas = append(replicas, listed)
 	})
+	if err != nil {
+		return nil, err // The loop may still add to the list.
+	}
+	return replicas, nil
 }
 
 func (p *process) readUnmetered(

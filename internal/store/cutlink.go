@@ -63,12 +63,12 @@ func (c cutLinks) deafFor(node uint64, now tick) (_ time.Duration, isDeaf bool) 
 // reaches says that the link to a replica's node is taken to work in both directions.
 func (n *node) reaches(p *metapb.Peer) bool {
 	_, isDeaf := n.cutLinks.deafFor(p.StoreId, n.now)
-	return n.alive(p) && !isDeaf
+	return n.peers.alive(p) && !isDeaf
 }
 
 // isLeftBehind says that a follower lacks entries which r cannot send it, though its node is alive.
 func (n *node) isLeftBehind(r *replica, p *metapb.Peer) bool {
-	return n.alive(p) && !n.reaches(p) && slices.Contains(r.behind, p.Id)
+	return n.peers.alive(p) && !n.reaches(p) && slices.Contains(r.behind, p.Id)
 }
 
 // lostLeader returns the node that r last knew to lead, and the link to it if that is cut.
@@ -127,7 +127,7 @@ type toldLeader struct{ node, term uint64 }
 // leader that it trusts.
 func (n *node) tellWhoLeads(r *replica, candidate *metapb.Peer) {
 	leader := r.Peer(r.Leader)
-	if leader != nil && leader != r.self && leader.Id != candidate.Id && n.mayLead(leader) {
+	if leader != nil && leader != r.self && leader.Id != candidate.Id && n.peers.mayLead(leader) {
 		answer := r.message(wire.KindLedFrom, candidate.Id)
 		answer.Index = leader.StoreId
 		n.send(candidate.StoreId, answer)
@@ -151,12 +151,12 @@ func (n *node) tickCutLinks() {
 	})
 	question := wire.Message{Kind: wire.KindDoYouReach}
 	for node, pairing := range n.resting.pairings {
-		if hasChanged := n.checkLink(node); hasChanged {
-			n.reviewSharedWith(node)
+		if hasChanged := n.cutLinks.check(node, &n.peers, n.now); hasChanged {
+			n.waking.passes.add(pass{peer: node})
 		}
 		cut := n.cutLinks[node]
 		hasLasted := cut != nil && n.now-cut.since >= askAboutLossTicks
-		if hasLasted && (len(pairing.followed(node)) > 0 || cut.isVouchedFor(n.now)) {
+		if hasLasted && (pairing.sent.Len() > 0 || cut.isVouchedFor(n.now)) {
 			question.Body = wire.AppendNumbers(question.Body, &node)
 		}
 	}
@@ -167,24 +167,24 @@ func (n *node) tickCutLinks() {
 	}
 }
 
-// checkLink brings a peer's entry up to date. Its death or return does not count as a change here,
+// check brings a peer's entry up to date. Its death or return does not count as a change here,
 // since checkNodes sees to those.
-func (n *node) checkLink(node uint64) (hasChanged bool) {
-	isSilent := n.peers.silent[node]
-	isDeaf := !isSilent && n.peers.sameEchoes[node].repeats >= deafAfter
-	cut := n.cutLinks[node]
+func (c cutLinks) check(node uint64, peers *peerHealth, now tick) (hasChanged bool) {
+	isSilent := peers.silent[node]
+	isDeaf := !isSilent && peers.sameEchoes[node].repeats >= deafAfter
+	cut := c[node]
 	if !isSilent && !isDeaf {
-		delete(n.cutLinks, node)
+		delete(c, node)
 		return cut != nil && cut.isDeaf
 	}
 	if cut == nil {
-		cut = &cutLink{since: n.now, reachedBy: map[uint64]tick{}}
-		n.cutLinks[node] = cut
+		cut = &cutLink{since: now, reachedBy: map[uint64]tick{}}
+		c[node] = cut
 	}
 	hasChanged = cut.isDeaf != isDeaf
 	cut.isDeaf = isDeaf
 	for peer, at := range cut.reachedBy {
-		if n.now-at > hearsayTicks {
+		if now-at > hearsayTicks {
 			delete(cut.reachedBy, peer)
 			hasChanged = true
 		}
@@ -192,17 +192,11 @@ func (n *node) checkLink(node uint64) (hasChanged bool) {
 	return hasChanged
 }
 
-func (n *node) reviewSharedWith(node uint64) {
-	for _, r := range n.resting.sharedWith(node) {
-		n.reviewQuiescence(r)
-	}
-}
-
 func (n *node) answerWhomItReaches(from uint64, list []byte) {
 	answer := wire.Message{Kind: wire.KindReached}
 	for _, node := range nodesIn(list) {
 		p := &metapb.Peer{StoreId: node}
-		if n.peers.shared[node] > 0 && n.reaches(p) && n.mayLead(p) {
+		if n.peers.shared[node] > 0 && n.reaches(p) && n.peers.mayLead(p) {
 			answer.Body = wire.AppendNumbers(answer.Body, &node)
 		}
 	}
@@ -219,7 +213,7 @@ func (n *node) noteReached(from uint64, list []byte) {
 			cut.reachedBy[from] = n.now
 		} else if cut.reachedBy[from] != 0 {
 			delete(cut.reachedBy, from)
-			n.reviewSharedWith(node)
+			n.waking.passes.add(pass{peer: node})
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (n *node) reportForCutOffPeers() {
 	}
 	isCutOff := func(p *metapb.Peer) bool { return n.connectivity.cutOffPeers[p.StoreId] }
 	for _, r := range n.replicas {
-		if r.leads() && !r.All(n.alive) && slices.ContainsFunc(r.Region.Peers, isCutOff) {
+		if r.leads() && !r.All(n.peers.alive) && slices.ContainsFunc(r.Region.Peers, isCutOff) {
 			n.reports.Add(r)
 		}
 	}
@@ -136,7 +136,7 @@ func (n *node) handOver(r *replica) bool {
 	for i := range uint64(len(peers)) {
 		to := peers[(first+i)%uint64(len(peers))]
 		_, isConnected := n.connectivity.peersAt[to.StoreId]
-		if isConnected && rangedesc.Votes(to) && n.alive(to) {
+		if isConnected && rangedesc.Votes(to) && n.peers.alive(to) {
 			change := rangedesc.Change{Epoch: r.Region.RegionEpoch}
 			n.beginStep(r, &step{change: change, transferTo: to, fence: n.fence})
 			return true

@@ -11,7 +11,8 @@
 //     read.go.
 //   - deferral.go shares the time for applying committed entries among ranges.
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
-//     nodes for all ranges at once. resting.go keeps periodic work off idle replicas.
+//     nodes for all ranges at once. resting.go keeps periodic work off idle replicas, and waker.go
+//     holds those that have something to do again.
 //   - The module nodekit talks to the coordinator. session.go, heartbeat.go and report.go give it
 //     what it needs of this node. Commands go through command.go and step.go, to copy.go,
 //     install.go, merge.go, shrink.go and removal.go. pendingsplit.go says when a replica that is
@@ -28,6 +29,8 @@
 //	calls        the calls to the coordinator that only this node makes
 //	bancheck     the lease, and whether a request may be answered
 //	countersign  the notaries, and when a message may leave
+//	listvote     the elections of idle ranges, in lists
+//	followlist   each follower's list of its ranges, and the changes to it
 //	primary      questions about transactions to other nodes
 //	turns        the queues of transactions that keep losing conflicts
 //

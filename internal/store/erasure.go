@@ -19,8 +19,12 @@ func (n *node) tickErasures() {
 	if n.now%ticksPerSecond != 0 {
 		return
 	}
-	for _, r := range n.replicas {
-		n.reclaimErased(r)
+	for r := range n.erasing {
+		if n.hasReplica(r) && r.erased.bytes >= minErasedBytes {
+			n.reclaimErased(r)
+		} else {
+			delete(n.erasing, r)
+		}
 	}
 }
 
@@ -28,7 +32,7 @@ func (n *node) tickErasures() {
 // stores. So a compaction rewrites about as much as it frees. Pebble would go by the size of the
 // tombstones, which is nothing beside that of large values.
 func (n *node) reclaimErased(r *replica) {
-	if r.erased.isCompacting || r.erased.bytes < minErasedBytes ||
+	if r.erased.isCompacting ||
 		r.erased.bytes < engine.StoredBytes(n.disk.DB, r.Region.StartKey, r.Region.EndKey)/2 {
 		return
 	}

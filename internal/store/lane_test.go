@@ -299,7 +299,7 @@ func TestAnswersToAPeerAreShort(t *testing.T) {
 			return size
 		}
 		size := answerBytes(wire.Message{
-			Kind: wire.KindFollowing, Body: make([]byte, wire.MaxBodyBytes),
+			Kind: wire.KindFollowing, Body: bytes.Repeat([]byte{1}, wire.MaxBodyBytes),
 		})
 		if size == 0 || size > maxNotLedBytes {
 			t.Errorf("a false list was answered with %d bytes", size)

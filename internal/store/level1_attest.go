@@ -149,7 +149,7 @@ func (n *node) awaitedNodes() []uint64 {
 	}
 	for r := range n.diskState.recovering {
 		for _, p := range n.diskState.votersYetToReply(r) {
-			if !n.alive(p) {
+			if !n.peers.alive(p) {
 				awaited[p.StoreId] = true
 			}
 		}

@@ -288,7 +288,7 @@ func (n *node) endRecovery(r *replica) {
 	r.saveProgress(n.disk)
 	r.saveRecovery(n.disk)
 	delete(n.diskState.recovering, r)
-	n.groups.toWake[r] = true
+	n.waking.add(r)
 }
 
 func (r *replica) saveRecovery(disk *engine.Disk) {

@@ -33,10 +33,11 @@ func (n *node) leftovers() pdext.Leftovers {
 	}
 	found := pdext.Leftovers{HasOldTombstones: n.hasOldTombstones}
 	now := n.Machine.Now()
-	for _, r := range n.askRestless(now) {
+	n.resting.askRestless(now)
+	for _, r := range n.resting.restless {
 		isUnled := r.ledAt == 0 || n.now-r.ledAt > orphanTicks
 		isReplaying := r.fromLeader.graceUntil == 0 && r.fromLeader.showsLag(n.now, r.Applied)
-		if isReplaying || (isUnled && n.mayBeLeftOver(r, now)) {
+		if n.hasReplica(r) && (isReplaying || (isUnled && r.mayBeLeftOver(now))) {
 			found.Range = max(found.Range, r.id())
 		}
 	}

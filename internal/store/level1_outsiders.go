@@ -8,7 +8,7 @@ func (n *node) usesOutsiders() bool { return !n.underPD() && !n.notaries.IsActiv
 
 // lacksPeersWord says that only the coordinator's word lets r serve a write.
 func (n *node) lacksPeersWord(r *replica) bool {
-	return n.usesOutsiders() && n.bans.LacksPeers(r.Region, r.All(n.alive))
+	return n.usesOutsiders() && n.bans.LacksPeers(r.Region, r.All(n.peers.alive))
 }
 
 func (n *node) hasSilentOutsider() bool { return n.usesOutsiders() && n.bans.HasSilentCandidate() }

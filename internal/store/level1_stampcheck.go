@@ -75,7 +75,7 @@ func (n *node) doubts(r *replica, peer uint64, m wire.Message) bool {
 	if !n.needsStamps(m) {
 		return false
 	}
-	if r.All(n.alive) {
+	if r.All(n.peers.alive) {
 		return false
 	}
 	isInDoubt := n.stamps.IsInDoubt(peer)
@@ -157,7 +157,7 @@ func (n *node) holdsVote(
 	}
 	r.group.heldVotes[from.Id] = heldVote{from, m}
 	// If all nodes are up, the other votes are likely to come before the next tick.
-	n.countVotes(r, !r.All(n.alive))
+	n.countVotes(r, !r.All(n.peers.alive))
 	return true
 }
 

@@ -386,8 +386,8 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 	const nothingCounts = "TestNothingCountsThatTheNotaries"
 	unheld := func(kind raftpb.MessageType, says string) mutant.Mutant {
 		return mutant.Mutant{
-			File: "countersign/notaries.go", Old: "if e.Message.Range == 0 {",
-			New:  fmt.Sprintf("if e.Message.Range == 0 || %s(&e.Message, %d) {", isRaft, kind),
+			File: "countersign/notaries.go", Old: "if e.Message.IsHint() {",
+			New:  fmt.Sprintf("if e.Message.IsHint() || %s(&e.Message, %d) {", isRaft, kind),
 			Says: says + " has counted without the notaries",
 		}
 	}

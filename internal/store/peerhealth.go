@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -148,13 +149,63 @@ func (h *peerHealth) toggle(node uint64) (hasReturned bool) {
 	return true
 }
 
+// noteEchoes takes the clock readings in a wire.KindFollowing, and returns the date of its list.
+// That is 0 if the peer has not heard from this node, or only before this machine rebooted.
+func (h *peerHealth) noteEchoes(from uint64, m wire.Message, now time.Duration) time.Duration {
+	h.echoes[from] = m.Index
+	h.heardAt[from] = now
+	echoed := time.Duration(m.Floor)
+	if echoed <= 0 || echoed > now {
+		return 0
+	}
+	h.echoedAt[from] = max(h.echoedAt[from], echoed)
+	return echoed
+}
+
 // alive says whether a replica's node is taken to be up. This node itself always is.
-func (n *node) alive(p *metapb.Peer) bool { return !n.peers.silent[p.StoreId] }
+func (h *peerHealth) alive(p *metapb.Peer) bool { return !h.silent[p.StoreId] }
+
+// canCatchUp says whether a follower that is behind is on a live node.
+func (h *peerHealth) canCatchUp(r *replica) bool {
+	return !r.All(func(p *metapb.Peer) bool {
+		return !h.alive(p) || !slices.Contains(r.behind, p.Id)
+	})
+}
+
+// mayLead says that a replica's node is neither dead nor a suspect.
+func (h *peerHealth) mayLead(p *metapb.Peer) bool {
+	return h.alive(p) && !h.suspicion.IsSuspect(p.StoreId)
+}
+
+func (h *peerHealth) hasFailedLeader(r *replica) bool {
+	leader := r.Peer(r.Leader)
+	return leader != nil && !h.mayLead(leader)
+}
+
+// noteSignOfLife takes every message that reaches the loop.
+func (h *peerHealth) noteSignOfLife(from uint64, m wire.Message) {
+	hasPassedNotaries := m.Kind == wire.KindRaft || m.Kind == wire.KindQuorumReply ||
+		m.Kind == wire.KindChallengeMet
+	h.suspicion.Hear(from, hasPassedNotaries)
+	h.noteMessage(from)
+}
+
+// followedSince says whether a live majority that can store writes has followed r since a time.
+func (h *peerHealth) followedSince(r *replica, since time.Duration) bool {
+	return r.canCommitWith(func(p *metapb.Peer) bool {
+		return p == r.self || h.follows(r, p, since)
+	})
+}
+
+// follows says whether a replica has acknowledged r as its leader since then, and keeps up.
+func (h *peerHealth) follows(r *replica, p *metapb.Peer, since time.Duration) bool {
+	return r.ackedSince(p, since) && h.alive(p) && !slices.Contains(r.behind, p.Id)
+}
 
 // watch sends the pings, once a second. It keeps pinging a silent node even when no range is shared
 // with it any more, so that the node can be told on its return that it was taken for dead.
 func (n *node) watch() {
-	n.announceFollowing()
+	n.resting.announceFollowing()
 	if n.usesOutsiders() {
 		n.bans.ProbeCandidates()
 	}
@@ -171,8 +222,6 @@ func (n *node) checkNodes() {
 		if hasReturned := n.peers.toggle(node); hasReturned {
 			n.send(node, wire.Message{Kind: wire.KindPresumedDead})
 		}
-	}
-	for node := range changed {
-		n.reviewSharedWith(node)
+		n.waking.passes.add(pass{peer: node})
 	}
 }

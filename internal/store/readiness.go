@@ -90,20 +90,21 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 func (p *process) checkReady(ctx context.Context) error {
 	var waiting, leaderless, behind, stopped, total int
 	var lacksLease bool
-	err := p.call(ctx, func(n *node) {
-		lacksLease = !n.underPD() && !n.bans.HoldsLease()
-		total = len(n.replicas)
-		for _, r := range n.replicas {
-			switch {
-			case n.mustAbstain(r):
-				waiting++
-			case !n.hasCurrentLeader(r):
-				leaderless++
-			case r.fromLeader.showsLag(n.now, r.Applied):
-				behind++
-			case r.leads() && n.cannotPassBanCheck(r):
-				stopped++
-			}
+	err := p.call(ctx, func(n *node) { lacksLease = !n.underPD() && !n.bans.HoldsLease() })
+	if err != nil {
+		return err
+	}
+	err = p.visitReplicas(ctx, func(n *node, r *replica) {
+		total++
+		switch {
+		case n.mustAbstain(r):
+			waiting++
+		case !n.hasCurrentLeader(r):
+			leaderless++
+		case r.fromLeader.showsLag(n.now, r.Applied):
+			behind++
+		case r.leads() && n.cannotPassBanCheck(r):
+			stopped++
 		}
 	})
 	switch {

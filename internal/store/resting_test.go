@@ -3,19 +3,21 @@ package store
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/followlist"
 )
 
 // checkResting compares what the node remembers of its replicas with a look at each of them.
 func (n *node) checkResting() error {
 	now := n.Machine.Now()
-	n.askRestless(now)
+	n.resting.askRestless(now)
 	followed := map[uint64]map[uint64]uint64{}
 	served := map[uint64]bool{}
 	for id, r := range n.replicas {
-		if r.role != n.roleOf(r) || (!r.isRestless && !n.mayRest(r, now)) {
+		if r.role != n.resting.roleOf(r) || (!r.isRestless && !n.resting.mayRest(r, now)) {
 			return fmt.Errorf("range %d has changed in its rest on node %d", id, n.id)
 		}
 		if n.isServed(r, now) {
@@ -24,7 +26,7 @@ func (n *node) checkResting() error {
 		if followed[r.leaderNode()] == nil {
 			followed[r.leaderNode()] = map[uint64]uint64{}
 		}
-		if r.role.takesPart {
+		if !r.role.abstains {
 			followed[r.leaderNode()][id] = r.Term
 		}
 	}
@@ -32,9 +34,18 @@ func (n *node) checkResting() error {
 		return fmt.Errorf("the ranges that node %d serves have changed in its rest", n.id)
 	}
 	for node, p := range n.resting.pairings {
-		listed := maps.Collect(rangesAndTerms(p.sent.list))
-		if p.sent.isCurrent && !maps.Equal(listed, followed[node]) {
+		if !maps.Equal(maps.Collect(p.sent.All()), followed[node]) {
 			return fmt.Errorf("the ranges that node %d follows have changed in its rest", n.id)
+		}
+		for id, r := range p.replicas {
+			isListed := r.leads() && p.heard.Term(id) == r.Term
+			isRenewed := slices.ContainsFunc(r.acks, func(a ack) bool {
+				return a.listedIn == &p.heard
+			})
+			isOverlooked := p.heard.Term(id) != 0 && !isRenewed && !p.heard.unsettled[id]
+			if (isRenewed && !isListed) || isOverlooked {
+				return fmt.Errorf("node %d's ack of range %d has changed in its rest", node, id)
+			}
 		}
 	}
 	return nil
@@ -54,7 +65,7 @@ func TestAnIdleNodeAsksNoReplicaAndSendsNoList(t *testing.T) {
 				served += len(n.serving().Served)
 				isIdle = isIdle && len(n.resting.restless) == 0
 				for _, p := range n.resting.pairings {
-					isIdle = isIdle && p.sent.isHeld()
+					isIdle = isIdle && p.sent.IsHeld()
 				}
 			})
 		}
@@ -66,13 +77,15 @@ func TestAnIdleNodeAsksNoReplicaAndSendsNoList(t *testing.T) {
 			p.heard.at -= 2 * desertedAfter
 		}
 		for _, r := range n.replicas {
-			r.acks = nil
+			for i := range r.acks {
+				r.acks[i].at -= 2 * desertedAfter
+			}
 		}
 		if err := n.checkResting(); err != nil || len(n.resting.served) > 0 {
 			t.Errorf("old lists still count: %v", err)
 		}
 		for _, p := range n.resting.pairings {
-			p.heard.isApplied = false
+			p.heard.Heard = followlist.Heard{}
 		}
 	})
 	c.hosts[1].stop()

@@ -101,7 +101,7 @@ func TestFrozenSourceIsSweptOnlyWhenItsTargetHasLeft(t *testing.T) {
 	}
 	c.await("the node knows that the others are down", func() (knows bool) {
 		late.inspect(func(n *node) {
-			knows = len(n.peers.silent) == 2 && len(n.groups.toWake) == 0
+			knows = len(n.peers.silent) == 2 && len(n.waking.toWake) == 0
 		})
 		return knows
 	})

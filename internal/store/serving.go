@@ -51,30 +51,16 @@ func (r *replica) noteAck(node uint64, at time.Duration) *ack {
 }
 
 // unlistAck keeps a node's later lists from renewing its ack.
-func (r *replica) unlistAck(node uint64) (wasListed bool) {
+func (r *replica) unlistAck(node uint64) {
 	for i, a := range r.acks {
 		if a.node == node && a.listedIn != nil {
 			r.acks[i] = ack{node: node, term: a.term, at: a.latest()}
-			wasListed = true
 		}
 	}
-	return wasListed
 }
 
 // leaderNode is 0 if no leader is known.
 func (r *replica) leaderNode() uint64 { return r.Peer(r.Leader).GetStoreId() }
-
-// followedSince says whether a live majority that can store writes has followed r since a time.
-func (n *node) followedSince(r *replica, since time.Duration) bool {
-	return r.canCommitWith(func(p *metapb.Peer) bool {
-		return p == r.self || n.follows(r, p, since)
-	})
-}
-
-// follows says whether a replica has acknowledged r as its leader since then, and keeps up.
-func (n *node) follows(r *replica, p *metapb.Peer, since time.Duration) bool {
-	return r.ackedSince(p, since) && n.alive(p) && !slices.Contains(r.behind, p.Id)
-}
 
 func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
 	return slices.ContainsFunc(r.acks, func(a ack) bool {
@@ -86,17 +72,17 @@ func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
 // so has had no reason to elect another leader. That they count as alive does not show it, because
 // a node excuses their silence after a pause of its own. A node that has never echoed anything
 // needs no proof: a replica that has just started serves only once Raft has confirmed it.
-func (n *node) heardByMajority(r *replica) bool {
-	since := n.Machine.Now() - protocol.QuorumWindow
+func (h *peerHealth) heardByMajority(r *replica, now time.Duration) bool {
+	since := now - protocol.QuorumWindow
 	return r.canCommitWith(func(p *metapb.Peer) bool {
-		echoed, known := n.peers.echoedAt[p.StoreId]
-		return n.alive(p) && (!known || echoed >= since || r.ackedSince(p, since))
+		echoed, known := h.echoedAt[p.StoreId]
+		return h.alive(p) && (!known || echoed >= since || r.ackedSince(p, since))
 	})
 }
 
 func (n *node) isServed(r *replica, now time.Duration) bool {
 	takesRequests := r.serves() && !n.mustAbstain(r) && !r.Frozen() && !n.awaitsWitness(r)
-	return takesRequests && n.followedSince(r, now-protocol.QuorumWindow)
+	return takesRequests && n.peers.followedSince(r, now-protocol.QuorumWindow)
 }
 
 // serving is the evidence for the next heartbeat.
@@ -107,11 +93,8 @@ func (n *node) serving() protocol.Serving {
 	}
 	s.Muster = slices.Clone(n.rebuilds.muster)
 	s.Witnesses = n.commonWitnesses()
-	for _, r := range n.askRestless(now) {
-		if !r.role.takesPart {
-			s.Waiting = append(s.Waiting, r.id())
-		}
-	}
+	n.resting.askRestless(now)
+	s.Waiting = slices.Collect(maps.Keys(n.resting.abstaining))
 	s.Served = n.resting.servedRanges()
 	for node := range n.peers.shared {
 		if _, silent := n.mesh.Silence(node, now); silent || n.peers.suspicion.IsHung(node) {

@@ -101,7 +101,7 @@ func (n *node) handOverIfLeaving(r *replica) {
 	var successor, reached uint64
 	for _, p := range s.staying {
 		f := n.follower(r, p.Id)
-		answers := n.alive(p) && n.now-f.heardAt <= lagTicks &&
+		answers := n.peers.alive(p) && n.now-f.heardAt <= lagTicks &&
 			!slices.Contains(r.news().removalReportedBy, p.StoreId)
 		if answers && f.shrinkAck > reached {
 			successor = p.Id

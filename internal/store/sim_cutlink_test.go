@@ -98,7 +98,7 @@ func (j *judge) demandProgress() {
 // demandRest requires that the idle ranges quiesce, and stay so.
 func (j *judge) demandRest() {
 	isAwake := func(n *node, r *replica) bool {
-		if r.group == nil && n.peers.silent[r.leaderNode()] && !n.groups.toWake[r] {
+		if r.group == nil && n.peers.silent[r.leaderNode()] && !n.waking.toWake[r] {
 			j.w.reach("a follower rests apart from its leader")
 		}
 		return r.group != nil && j.w.isInStep(r)

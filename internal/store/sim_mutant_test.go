@@ -77,8 +77,13 @@ var simMutations = []simMutation{
 			New: "isPromise := !MUTATED && ",
 		},
 	}},
-	mutation("a leader serves before it has applied", "none", lostWrite, "store/replica.go",
-		"r.Applied >= r.servesFrom", "(MUTATED || r.Applied >= r.servesFrom)"),
+	// A read also waits for the entries that are stored, which would hide this flaw.
+	{"a leader serves before it has applied", "none", lostWrite, []mutant.Edit{
+		{File: "store/replica.go", Old: "r.Applied >= r.servesFrom",
+			New: "(MUTATED || r.Applied >= r.servesFrom)"},
+		{File: "store/read.go", Old: "r.Applied >= q.stored",
+			New: "(MUTATED || r.Applied >= q.stored)"},
+	}},
 	mutation("a read needs no majority", "none", lostWrite, "store/read.go",
 		"&& r.Majority(q.counts)", "&& (MUTATED || r.Majority(q.counts))"),
 	mutation("an entry is acknowledged before it is synced", "none", evicted,

@@ -11,24 +11,6 @@ import (
 // challengeLevel is the format level from which every node answers a challenge.
 const challengeLevel = 2
 
-// mayLead says that a replica's node is neither dead nor a suspect.
-func (n *node) mayLead(p *metapb.Peer) bool {
-	return n.alive(p) && !n.peers.suspicion.IsSuspect(p.StoreId)
-}
-
-func (n *node) hasFailedLeader(r *replica) bool {
-	leader := r.Peer(r.Leader)
-	return leader != nil && !n.mayLead(leader)
-}
-
-// noteSignOfLife takes every message that reaches the loop.
-func (n *node) noteSignOfLife(from uint64, m wire.Message) {
-	hasPassedNotaries := m.Kind == wire.KindRaft || m.Kind == wire.KindQuorumReply ||
-		m.Kind == wire.KindChallengeMet
-	n.peers.suspicion.Hear(from, hasPassedNotaries)
-	n.peers.noteMessage(from)
-}
-
 // doubtLeader challenges all of a follower's peers, since the successor may have failed too.
 func (n *node) doubtLeader(r *replica) {
 	for _, p := range r.Region.Peers {
@@ -69,15 +51,15 @@ func (n *node) tickSuspicion() {
 // noteDemand is told that someone is looking for r's leader. So r need not wait for its turn among
 // the thousands of replicas that are to be woken, and replaces a leader that has failed.
 func (n *node) noteDemand(r *replica) {
-	if !r.leads() && n.awaitsWaking(r) && r.Majority(n.alive) && n.wake(r) == nil {
+	if !r.leads() && n.waking.awaitsWaking(r) && r.Majority(n.peers.alive) && n.wake(r) == nil {
 		return
 	}
 	leader := r.Peer(r.Leader)
-	if leader == nil || leader == r.self || n.mustAbstain(r) || !r.Majority(n.alive) {
+	if leader == nil || leader == r.self || n.mustAbstain(r) || !r.Majority(n.peers.alive) {
 		return
 	}
 	n.doubtLeader(r)
-	if n.hasFailedLeader(r) && n.wake(r) != nil {
+	if n.peers.hasFailedLeader(r) && n.wake(r) != nil {
 		n.resting.stir(r)
 		r.mayStayQuiesced = false
 		n.replaceLeader(r, leader)
@@ -95,7 +77,7 @@ func (n *node) replaceLeader(r *replica, leader *metapb.Peer) {
 	if n.now < g.campaignAt || successor == nil || g.raft.BasicStatus().GetTerm() != r.Term {
 		return
 	}
-	switch isSuspect := n.alive(leader); {
+	switch isSuspect := n.peers.alive(leader); {
 	case successor == r.self || g.refusedIn == r.Term:
 		g.campaignAt = n.now + heartbeatTicks
 		if isSuspect {

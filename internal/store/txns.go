@@ -91,7 +91,7 @@ func (p *process) locate(ctx context.Context, position []byte) (*metapb.Region, 
 		var found place
 		if r := n.replicaAt(position); r != nil {
 			found.region = r.Region
-			if leader := r.Peer(r.Leader); leader != nil && n.alive(leader) {
+			if leader := r.Peer(r.Leader); leader != nil && n.peers.alive(leader) {
 				found.leader = leader.StoreId
 			}
 		}

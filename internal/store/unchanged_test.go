@@ -54,12 +54,13 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 				followers = append(followers, p.StoreId)
 			}
 		}
-		now := func() uint64 { return n.groups.listsAsked.Draw(n.lastID, 0) }
-		old := func() uint64 { return n.groups.listsAsked.Draw(n.lastID-1, 0) }
-		counted := func() uint64 { return n.lastID }
+		now := func() uint64 { return n.unchanged.asked.Draw(n.unchanged.id, 0) }
+		old := func() uint64 { return n.unchanged.asked.Draw(n.unchanged.id-1, 0) }
+		counted := func() uint64 { return n.unchanged.id }
 		servesAfter := func(end logEnd, number func() uint64, from ...uint64) bool {
-			n.scheduleWake(r)
-			n.askIfUnchanged()
+			n.waking.scheduleWake(r)
+			n.unchanged.ask(r)
+			n.unchanged.send()
 			m := wire.Message{Kind: wire.KindUnchanged, Index: number(), Body: end.append(nil)}
 			m.IsCountersigned = true
 			for _, node := range from {
@@ -93,14 +94,14 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 func TestRemovedRulesOfRestAreCaught(t *testing.T) {
 	const staying = "TestALeaderStaysQuiescedOnly"
 	for _, m := range []struct{ by, says, file, old, new string }{
-		{staying, "after one follower", "unchanged.go", "|| !n.alive(p) }", "|| true }"},
+		{staying, "after one follower", "unchanged.go", "|| !n.peers.alive(p) }", "|| true }"},
 		{staying, "after old answers", "unchanged.go", "listID < check.id", "listID == 0"},
 		{staying, "after a mere count", "unchanged.go",
-			"n.groups.listsAsked.SerialOf(m.Index)", "m.Index"},
+			"u.asked.SerialOf(m.Index)", "m.Index"},
 		{staying, "after a later term", "unchanged.go", "r.logEnd() != theirs", "false"},
-		{staying, "is not applied", "unchanged.go", "r.Applied == r.Last", "true"},
+		{staying, "is not applied", "replica.go", "r.Applied == r.Last", "true"},
 		{"TestAnIdleNodeAsksNoReplica", "has changed in its rest", "resting.go",
-			"outlook != p.outlook {", "false {"},
+			"case p.outlook != before:", "case false:"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			t.Parallel()
@@ -119,9 +120,9 @@ func TestSimulatorWithSlowWakes(t *testing.T) {
 		seeds = ciStrainedSeeds
 	}
 	b := seeded.Build(t, "./internal/store", mutant.Edit{
-		File: "internal/store/node.go",
-		Old:  "n.wakeScheduled()",
-		New:  "if n.now%7 == 0 { n.wakeScheduled() }",
+		File: "internal/store/waker.go",
+		Old:  "w.wakeScheduled()",
+		New:  "if w.n.now%7 == 0 { w.wakeScheduled() }",
 	})
 	reached := simulate(t, b, seeds, "-sim.slow-wakes")["a range needs no waking"]
 	t.Logf("a leader stayed quiesced in %d seeds", reached)

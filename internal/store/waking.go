@@ -57,8 +57,8 @@ func (w *wakePacer) noteTurn(took time.Duration) {
 	w.hadLongTurn = w.hadLongTurn || took > longTurn
 }
 
-// tick returns how many replicas may be woken now.
-func (w *wakePacer) tick(now tick, isAnyWaiting bool) int {
+// room is called at each tick, and returns how many replicas may be woken now.
+func (w *wakePacer) room(now tick, isAnyWaiting bool) int {
 	switch {
 	case w.hadLongTurn:
 		w.window = max(w.window*3/4, minWakeWindow)
@@ -91,44 +91,41 @@ func (w *wakePacer) count(r *replica) {
 }
 
 // peersHaveRoom says that none of r's live peers has used up its share of the window.
-func (n *node) peersHaveRoom(r *replica) bool {
+func (w *waker) peersHaveRoom(r *replica) bool {
+	n := w.n
 	return !slices.ContainsFunc(r.Region.Peers, func(p *metapb.Peer) bool {
-		share := max(n.waking.window*n.peers.shared[p.StoreId]/len(n.replicas), minPeerWindow)
-		return p != r.self && n.alive(p) && n.waking.onNode[p.StoreId] >= share
+		share := max(w.window*n.peers.shared[p.StoreId]/len(n.replicas), minPeerWindow)
+		return p != r.self && n.peers.alive(p) && w.onNode[p.StoreId] >= share
 	})
-}
-
-// awaitsWaking says that r is quiesced only because its turn has not come.
-func (n *node) awaitsWaking(r *replica) bool {
-	return r.group == nil && !r.mayStayQuiesced && n.groups.toWake[r] && !n.mustAbstain(r)
 }
 
 // wakeScheduled wakes some of the replicas that wait for it. It leaves quiesced those that have no
 // live majority or are cut off from their leader, since they can do nothing until that changes.
-func (n *node) wakeScheduled() {
-	room := n.waking.tick(n.now, len(n.groups.toWake) > 0)
+func (w *waker) wakeScheduled() {
+	n := w.n
+	room := w.room(n.now, len(w.toWake) > 0)
 	if n.notaries.MustAbstain() {
 		return
 	}
 	passedOver := 0
-	for r := range n.groups.toWake {
+	for r := range w.toWake {
 		if room == 0 || passedOver == maxPassedOver {
 			return
 		}
 		if n.mustAbstain(r) {
 			continue
 		}
-		isDue := n.hasReplica(r) && r.group == nil && !r.mayStayQuiesced && r.Majority(n.alive) &&
-			!n.isLedBeyondReach(r)
-		if isDue && !n.peersHaveRoom(r) {
+		isDue := n.hasReplica(r) && r.group == nil && !r.mayStayQuiesced &&
+			r.Majority(n.peers.alive) && !n.isLedBeyondReach(r)
+		if isDue && (n.elector.holdsBack(r) || !w.peersHaveRoom(r)) {
 			passedOver++
 			continue
 		}
-		delete(n.groups.toWake, r)
+		delete(w.toWake, r)
 		n.resting.stir(r)
 		if isDue {
 			n.wake(r)
-			n.waking.admit(r, n.now)
+			w.admit(r, n.now)
 			room--
 		}
 	}

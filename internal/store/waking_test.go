@@ -12,13 +12,21 @@ import (
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
+// scheduleAll has every replica wait to be woken, with no head start for the lists.
+func scheduleAll(n *node) {
+	for _, r := range n.replicas {
+		n.waking.scheduleWake(r)
+		r.inLists = listState{}
+	}
+}
+
 // withAllScheduled runs look in one turn of a node, all of whose replicas wait to be woken.
 func withAllScheduled(t *testing.T, ranges int, look func(*node)) {
 	c := newCluster(t, 3, ranges)
 	c.awaitQuiescence()
 	time.Sleep(2 * time.Duration(orphanTicks) * tickInterval)
 	c.hostOf(1).inspect(func(n *node) {
-		n.wasPresumedDead(2)
+		scheduleAll(n)
 		look(n)
 	})
 	c.awaitQuiescence()
@@ -58,7 +66,7 @@ func TestAPeerGetsOnlyItsShareOfTheWindow(t *testing.T) {
 		n.peers.shared[3] = ranges / 20 // As in a large cluster.
 		defer func() { n.peers.shared[3] = ranges }()
 		for range ranges {
-			n.wakeScheduled()
+			n.waking.wakeScheduled()
 		}
 		const share = maxWakeWindow / 20
 		if awake := len(n.groups.awake); awake != share {
@@ -67,7 +75,7 @@ func TestAPeerGetsOnlyItsShareOfTheWindow(t *testing.T) {
 		for r := range n.waking.wokenAt {
 			n.waking.wokenAt[r] -= windowTicks
 		}
-		n.wakeScheduled()
+		n.waking.wakeScheduled()
 		if len(n.groups.awake) < 2*share {
 			t.Error("ranges that stay awake hold up the rest")
 		}
@@ -83,8 +91,8 @@ func TestWakingYieldsWhileTurnsAreLong(t *testing.T) {
 	h := c.hostOf(1)
 	wokenInOneTick := func() (woken int) {
 		h.inspect(func(n *node) {
-			n.wasPresumedDead(2)
-			n.wakeScheduled()
+			scheduleAll(n)
+			n.waking.wakeScheduled()
 			woken = len(n.groups.awake)
 		})
 		c.awaitQuiescence()
@@ -132,11 +140,13 @@ func TestEachRuleOfWakingIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ by, says, file, old, new string }{
 		{"TestNoRaftMessagesPileUp", "the dead one: true", "group.go",
 			"n.peers.isStillSilent(to.StoreId)", "false"},
-		{"TestAPeerGetsOnlyItsShare", "for one peer", "waking.go", "!n.peersHaveRoom(r)", "false"},
+		{"TestAPeerGetsOnlyItsShare", "for one peer", "waking.go", "!w.peersHaveRoom(r)", "false"},
 		{"TestAPeerGetsOnlyItsShare", "hold up", "waking.go", "now-at >= windowTicks", "now < at"},
 		{"TestWakingYields", "a busy node woke", "waking.go", "took > longTurn", "false"},
-		{"TestAReplicaThatAClientAsks", "client wait", "suspects.go", "n.awaitsWaking(r)", "false"},
-		{"TestAReplicaThatWaitsItsTurn", "looked up", "resting.go", "n.awaitsWaking(r)", "false"},
+		{"TestAReplicaThatAClientAsks", "client wait", "suspects.go",
+			"n.waking.awaitsWaking(r)", "false"},
+		{"TestAReplicaThatWaitsItsTurn", "looked up", "resting.go",
+			"n.waking.awaitsWaking(r)", "false"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			t.Parallel()

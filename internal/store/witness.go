@@ -29,7 +29,7 @@ func (n *node) awaitsWitness(r *replica) bool {
 
 // awaitsSilentWitness says whether such a node is silent too, so that the wait may be long.
 func (n *node) awaitsSilentWitness(r *replica) bool {
-	isMissing := func(p *metapb.Peer) bool { return n.awaits(p.StoreId) && !n.alive(p) }
+	isMissing := func(p *metapb.Peer) bool { return n.awaits(p.StoreId) && !n.peers.alive(p) }
 	return len(n.commonWitnesses()) > 0 || slices.ContainsFunc(r.Region.Peers, isMissing)
 }
 

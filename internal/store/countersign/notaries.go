@@ -352,11 +352,11 @@ func (s *Notaries) probe(isUrgent bool) {
 }
 
 // SendAfterPromises is for the loop, and takes the messages of a turn that has been committed.
-// Those between nodes are only hints, and leave at once.
+// Hints leave at once.
 func (s *Notaries) SendAfterPromises(outbox []wire.Envelope) {
 	until := s.AfterPromises()
 	for _, e := range outbox {
-		if e.Message.Range == 0 {
+		if e.Message.IsHint() {
 			s.Send(e.To, e.Message.Encode())
 		} else {
 			s.hold(&s.promising, until, e)

@@ -44,7 +44,8 @@ const (
 	KindPresumedDead
 	// KindFollowing is between nodes. Its body lists the ID and term of each range in which the
 	// sender follows the receiver. Index is the sender's clock, and Floor echoes the receiver's.
-	// ConfVer, unless it is 0, is a digest in place of the list. Term is that of the receiver's.
+	// Unless ConfVer is 0, the body only changes the list with that digest. Term is the digest of
+	// the receiver's own list, as the sender holds it. See package followlist.
 	KindFollowing
 	// KindRecoveryRequest asks a replica for its term and last entry, and KindRecoveryReply has
 	// them in its body. Index is the sender's diskState.idFloor, which ties the reply to one
@@ -89,6 +90,9 @@ const (
 	KindUnchanged
 	// KindListUnknown answers a KindFollowing whose digest is of a list that the sender lacks.
 	KindListUnknown
+	// KindVotes is between nodes, and its body is a list of package listvote. Unlike the others of
+	// that sort, it holds promises.
+	KindVotes
 )
 
 // KindChallenge is between nodes, and asks for a sign that the receiver serves. KindChallengeMet
@@ -154,6 +158,9 @@ type Message struct {
 	// level 1.
 	IsCountersigned bool
 }
+
+// IsHint says that the message promises nothing, and so need not wait for the notaries.
+func (m *Message) IsHint() bool { return m.Range == 0 && m.Kind != KindVotes }
 
 func (m *Message) numbers() []*uint64 {
 	return []*uint64{&m.Kind, &m.Range, &m.From, &m.To, &m.Term, &m.ConfVer, &m.Floor, &m.Index}
