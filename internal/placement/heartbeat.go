@@ -18,12 +18,13 @@ func (l *Leader) Heartbeat(
 	ctx context.Context, h pdext.Heartbeat, fresh bool,
 ) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
 	id := h.From()
-	isInDoubt := false
+	var isInDoubt, hasArrived bool
 	err = l.besideLookups(func(*rangemap.Map) (err error) {
 		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
 		if node := l.nodes[id]; err == nil && node != nil {
 			node.DiskFormatLevel = h.DiskFormatLevel
 			isInDoubt = node.Record.IsInDoubt()
+			hasArrived = l.registry.Arrived(id) != nil
 		}
 		return err
 	})
@@ -33,6 +34,12 @@ func (l *Leader) Heartbeat(
 	}
 	if err == nil && isInDoubt {
 		err = l.origin.vet(ctx, h)
+	}
+	if err == nil && hasArrived {
+		arrived := func(*rangemap.Map) ([]registry.Record, error) {
+			return l.registry.Arrived(id), nil
+		}
+		err = l.change(ctx, func() error { return l.commitNodes(nil, arrived) })
 	}
 	if err != nil {
 		return reply, state, l.Confirmed(ctx, err)

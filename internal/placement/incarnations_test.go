@@ -126,6 +126,28 @@ func TestCleanShutdownOutlastsAFailoverAndIsUsedOnce(t *testing.T) {
 	want(t, "another start from that disk continues", third.Continues(end, noMark), false)
 }
 
+func TestANewLeaderKnowsThatAMovedNodeHasServed(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	b := g.members[1]
+	a.startProcess(store(1))
+	g.listeners.Delete(store(1).Address)
+	moved, _ := a.startProcess(&metapb.Store{Id: 1, Address: "node-elsewhere:1"})
+	_, refusal := a.beatWith(1, incarnation.Stamp{Incarnation: moved.Incarnation, Writes: 5})
+	want(t, "its heartbeat", refusal, nil)
+	a.stop()
+	b.lead()
+	empty := &metapb.Store{Id: 9, Address: "node-elsewhere:1"}
+	protocol.SetJoin(empty, protocol.Join{Replaces: 1})
+	want(t, "the empty node", b.startAtItsAddress(empty), nil)
+	node, err := b.leader().Node(g.ctx, 1)
+	labtest.Must(t, err)
+	want(t, "the wiped node is lost", node.Lost, true)
+}
+
 func TestStampsOutlastAFailover(t *testing.T) {
 	if seeded.Replayed(t) {
 		return

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -13,7 +12,6 @@ func TestAnEmptyNodeReplacesOneThatHadMoved(t *testing.T) {
 }
 
 func TestAnEmptyNodeReplacesOneThatHadMovedAlsoAfterAFailover(t *testing.T) {
-	knownbug.Expect(t, "new-leader-forgets-that-a-node-moved", "is still awaited")
 	replaceMovedNode(t, func(l *life) { clear(l.Stamps) }) // The log has no stamps.
 }
 
@@ -27,6 +25,7 @@ func replaceMovedNode(t *testing.T, meanwhile func(*life)) {
 	if _, err := l.TakeStamp(1, trust.Caller{}, stamp); err != nil {
 		t.Fatal(err)
 	}
+	l.commit(l.Arrived(1))
 	l.now += AliveWithin
 	meanwhile(l)
 	empty := starting(2, "b:1", 9)

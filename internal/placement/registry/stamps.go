@@ -34,6 +34,19 @@ func (t Stamps) hasStamped(record Record) bool {
 	return t[record.ID].Incarnation == record.Incarnations.Incarnation
 }
 
+// Arrived returns a node's changed record, if the node has moved and has now sent a stamp from its
+// new address. The log must have that before the heartbeat is answered. Stamps reach it only now
+// and then, and a leader without this one would take the node for an old copy (see displace).
+func (t *Table) Arrived(id rangemap.NodeID) (changed []Record) {
+	node := t.Nodes[id]
+	if node == nil || node.Record.FormerAddr == "" || !t.Stamps.hasStamped(node.Record) {
+		return nil
+	}
+	record := node.Record
+	record.FormerAddr = ""
+	return []Record{record}
+}
+
 // Holding returns what the coordinator remembers of a node's incarnation and its disk.
 func (t Stamps) Holding(record Record) pdext.Holding {
 	return pdext.Holding{Incarnation: record.Incarnations.Incarnation, Stamp: t[record.ID]}
