@@ -76,6 +76,20 @@ func startingAt(position []byte) *replica {
 // replaced.
 func (set *replicaSet) hasReplica(r *replica) bool { return set.replicas[r.id()] == r }
 
+// inOrderOfKeys returns all replicas, with the slivers last, in a slice that is the caller's.
+func (set *replicaSet) inOrderOfKeys() []*replica {
+	all := set.byStart.Items()
+	if len(all) == len(set.replicas) {
+		return all
+	}
+	for _, r := range set.replicas {
+		if r.IsSliver() {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
 // overlapping is the replicas that hold any position from start up to end, in order.
 func (set *replicaSet) overlapping(start, end []byte) (found []*replica) {
 	if r := set.replicaAt(start); r != nil {

@@ -52,7 +52,8 @@ type Node[R comparable] interface {
 	// FormatLevel is the cluster's active one.
 	FormatLevel() int
 
-	// Led yields the replicas that believe that they lead, with the IDs of their ranges.
+	// Led yields the replicas that believe that they lead, with the IDs of their ranges. The
+	// coordinator takes their first reports fastest if they come in the order of their keys.
 	Led() iter.Seq2[uint64, R]
 	// Find returns the replica of a range, whether or not it leads.
 	Find(id uint64) (_ R, isHere bool)

@@ -9,6 +9,9 @@
 // is listed once. Each [Urgency] has at most one pack on its way, and the leader's receipt for
 // that lets the next one go. A leader that sends no receipts is sent everything without waiting.
 //
+// Within an urgency, ranges keep their order. A node that queues them in the order of their keys
+// moves through the keys together with the other nodes, so the leader's inserts hit its caches.
+//
 // journal/report-floods.md has the measurements.
 package reportqueue
 
@@ -33,6 +36,8 @@ type Queue[R comparable] struct {
 	// A range is in at most one of the sets of due. Those in postponed wait for Retry.
 	due       [urgencies]map[R]bool
 	postponed map[R]Urgency
+	// order lists each set of due, the oldest first. It may also have ranges that have left the set.
+	order [urgencies][]R
 
 	// These are serial numbers of packs: the last that was sent, the last with a report of each
 	// urgency, and the last for which no receipt is awaited any more.
@@ -55,12 +60,14 @@ func (q *Queue[R]) Add(r R, urgency Urgency) {
 		delete(q.postponed, r)
 	}
 	for earlier := range urgencies {
-		if q.due[earlier][r] {
-			urgency = min(urgency, earlier)
+		if earlier > urgency {
 			delete(q.due[earlier], r)
+		} else if q.due[earlier][r] {
+			return
 		}
 	}
 	q.due[urgency][r] = true
+	q.order[urgency] = append(q.order[urgency], r)
 }
 
 // Postpone keeps a range until the next Retry, Resume or Add.
@@ -86,7 +93,10 @@ func (q *Queue[R]) Retry() {
 }
 
 // DropBulk is for when a digest of all ranges takes the place of their bulk reports.
-func (q *Queue[R]) DropBulk() { clear(q.due[Bulk]) }
+func (q *Queue[R]) DropBulk() {
+	clear(q.due[Bulk])
+	q.order[Bulk] = nil
+}
 
 // IsReady says that Take would yield a range.
 func (q *Queue[R]) IsReady() bool {
@@ -106,12 +116,16 @@ func (q *Queue[R]) Take() iter.Seq2[R, Urgency] {
 			if len(q.due[urgency]) > 0 && q.AwaitsReceipt(q.lastWith[urgency]) {
 				return
 			}
-			for r := range q.due[urgency] {
+			for len(q.order[urgency]) > 0 {
+				r := q.order[urgency][0]
+				q.order[urgency] = q.order[urgency][1:]
+				isDue := q.due[urgency][r]
 				delete(q.due[urgency], r)
-				if !yield(r, urgency) {
+				if isDue && !yield(r, urgency) {
 					return
 				}
 			}
+			q.order[urgency] = nil
 		}
 	}
 }

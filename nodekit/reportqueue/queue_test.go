@@ -55,6 +55,15 @@ func TestUrgentReportsOvertakeABacklog(t *testing.T) {
 	}
 }
 
+func TestRangesOfOneUrgencyKeepTheirOrder(t *testing.T) {
+	q := withBacklog()
+	q.Add(1, Bulk)
+	q.Add(2, Changed)
+	if got, _ := pack(q, 5); !slices.Equal(got, []int{2, 0, 1, 3, 4}) {
+		t.Fatalf("sent %v", got)
+	}
+}
+
 func TestALeaderWithoutReceiptsIsSentEverything(t *testing.T) {
 	q := withBacklog()
 	first := q.Seal()
