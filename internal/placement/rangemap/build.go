@@ -9,7 +9,8 @@ import (
 
 // Learning 4 million routes one by one takes a core 7 s even in the order of their keys, under the
 // map's lock. Build makes the same map by bulk loading. The keys are divided into parts. Each part
-// is merged, decoded and laid out in memory on any core, and one core joins the parts in order.
+// is merged, decoded and laid out in memory on any core, and the parts are joined in order, with
+// one core for each of the map's three indexes.
 //
 // Build settles no conflict but that between two descriptions of one range with the same bounds. A
 // route that overlaps another or repeats its ID is left over, as is a tombstone. The caller learns
@@ -23,31 +24,46 @@ type Part struct {
 	pages    []*[slotsPerPage]slot
 	keys     arena[byte]
 	replicas arena[Replica]
-	// fingerprints has one for each slot.
-	fingerprints []uint64
-	leftOver     []byte
+	// entries has one for each slot, and nodes has each node that they name.
+	entries  []bucketEntry
+	nodes    []NodeID
+	isNamed  map[NodeID]bool
+	leftOver []byte
+	// first is where the map has its first slot, and joined lists those that were not left over.
+	first  slotID
+	joined []slotID
 }
 
 func (p *Part) slot(i int) *slot { return &p.pages[i/slotsPerPage][i%slotsPerPage] }
 
 // Build joins so many parts, in the order of their shares. It returns a map for Adopt, and the
-// encoded routes that were left over.
-func Build(parts iter.Seq[*Part], count int) (built *Map, leftOver []byte) {
+// encoded routes that were left over. together must call its arguments, which it may do side by
+// side, and wait for them.
+func Build(
+	parts iter.Seq[*Part], count int, together func(...func()),
+) (built *Map, leftOver []byte) {
 	built = New()
 	built.pages = append(built.pages, new([slotsPerPage]slot)) // Slot 0 is never used.
+	// The nodes and the buckets follow one part behind, since they take only what has been joined.
+	last := new(Part)
+	fillNodes := func() { built.fillNodes(last) }
+	fillBuckets := func() { built.fillBuckets(last) }
 	for p := range parts {
 		if built.Len() == 0 {
-			built.index.reserve(len(p.fingerprints) * count)
+			built.index.reserve(len(p.entries) * count)
 		}
-		built.join(p)
+		built.takeOver(p)
+		together(func() { built.join(p) }, fillNodes, fillBuckets)
 		leftOver = append(leftOver, p.leftOver...)
+		last = p
 	}
+	together(fillNodes, fillBuckets)
 	return built, leftOver
 }
 
 // LayOut uses up one share from DivideRuns. Several calls may run at once.
 func LayOut(runs []*SortedRun) *Part {
-	p := new(Part)
+	p := &Part{isNamed: map[NodeID]bool{}}
 	// held is the last route, which a later description of its range may still replace.
 	var held Range
 	var replicas [MaxReplicas]Replica
@@ -82,7 +98,7 @@ func (p *Part) add(r *Range) {
 	if r.ID == 0 {
 		return
 	}
-	i := len(p.fingerprints)
+	i := len(p.entries)
 	if i%slotsPerPage == 0 {
 		p.pages = append(p.pages, new([slotsPerPage]slot))
 	}
@@ -97,11 +113,17 @@ func (p *Part) add(r *Range) {
 		epoch: r.Epoch, term: r.Term, leaderPlace: leaderPlaceOf(r), bytes: r.Bytes,
 	}
 	p.slot(i).setReplicas(p.replicas.put(r.Replicas))
-	p.fingerprints = append(p.fingerprints, r.Fingerprint())
+	p.entries = append(p.entries, bucketEntryOf(r, false))
+	for _, replica := range r.Replicas {
+		if !p.isNamed[replica.Node] {
+			p.isNamed[replica.Node] = true
+			p.nodes = append(p.nodes, replica.Node)
+		}
+	}
 }
 
 func (p *Part) leaveAllOver() {
-	for i := range p.fingerprints {
+	for i := range p.entries {
 		s := p.slot(i)
 		r := Range{
 			ID: s.id, Start: p.keys.get(s.start), End: p.keys.get(s.end), Epoch: s.epoch,
@@ -112,26 +134,32 @@ func (p *Part) leaveAllOver() {
 	}
 }
 
-// join takes over a part whose ranges begin after those of the map. Each index is filled in a loop
-// of its own, so that the processor can wait for many cache misses at once.
-func (m *Map) join(p *Part) {
+// takeOver gives the map a part's memory, and all else that the three indexes share.
+func (m *Map) takeOver(p *Part) {
 	if len(m.tiling.keys.chunks)+len(p.keys.chunks) >= maxChunks {
 		p.leaveAllOver()
 		return
 	}
-	first := slotID(len(m.pages) * slotsPerPage)
+	p.first = slotID(len(m.pages) * slotsPerPage)
 	m.pages = append(m.pages, p.pages...)
 	keysAt := m.tiling.keys.takeOver(&p.keys)
 	replicasAt := m.replicas.takeOver(&p.replicas)
-	slots := make([]slotID, 0, len(p.fingerprints))
-	for i := range p.fingerprints {
+	p.joined = make([]slotID, 0, len(p.entries))
+	for i := range p.entries {
 		s := p.slot(i)
 		s.start.at += keysAt
 		s.end.at += keysAt
 		s.replicasAt += replicasAt
-		slots = append(slots, first+slotID(i))
+		p.joined = append(p.joined, p.first+slotID(i))
 	}
-	for some := range slices.Chunk(slots, PrefetchLen) {
+	for _, id := range p.nodes {
+		m.firstBucket(id)
+	}
+}
+
+// join enters a part's ranges by ID and by key. They must begin after those of the map.
+func (m *Map) join(p *Part) {
+	for some := range slices.Chunk(p.joined, PrefetchLen) {
 		var ids [PrefetchLen]RangeID
 		var guesses [PrefetchLen]slotID
 		for i, at := range some {
@@ -146,12 +174,18 @@ func (m *Map) join(p *Part) {
 			}
 		}
 	}
-	slots = slices.DeleteFunc(slots, func(at slotID) bool { return m.slot(at).id == 0 })
-	for _, at := range slots {
+	p.joined = slices.DeleteFunc(p.joined, func(at slotID) bool { return m.slot(at).id == 0 })
+}
+
+func (m *Map) fillNodes(p *Part) {
+	for _, at := range p.joined {
 		m.listOnNodes(at)
 	}
-	for _, at := range slots {
-		m.enterBucketAs(at, p.fingerprints[at-first])
+}
+
+func (m *Map) fillBuckets(p *Part) {
+	for _, at := range p.joined {
+		m.enterBucketAs(at, p.entries[at-p.first])
 	}
 }
 

@@ -3,6 +3,7 @@ package rangemap
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -15,7 +16,13 @@ func build(runs ...*SortedRun) (*Map, []byte) {
 	for _, share := range DivideRuns(runs) {
 		parts = append(parts, LayOut(share))
 	}
-	return Build(slices.Values(parts), len(parts))
+	return Build(slices.Values(parts), len(parts), func(tasks ...func()) {
+		var running sync.WaitGroup
+		for _, task := range tasks {
+			running.Go(task)
+		}
+		running.Wait()
+	})
 }
 
 // Some reports are saved, with the tombstones of a map that learned them. All come after the load.

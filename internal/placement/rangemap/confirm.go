@@ -82,25 +82,37 @@ func (m *Map) isFresh(s *slot) bool {
 // needsReview says whether a range should be passed to the planner when a digest confirms it. That
 // is so if the planner has asked for it, or if it has a replica that is not a healthy voter.
 func (m *Map) needsReview(s *slot) bool {
-	unsound := func(r Replica) bool { return r.Condition() != 0 }
-	return s.watched || slices.ContainsFunc(m.replicas.get(s.replicas()), unsound)
+	return s.watched || slices.ContainsFunc(m.replicas.get(s.replicas()), isUnsound)
+}
+
+func isUnsound(r Replica) bool { return r.Condition() != 0 }
+
+// bucketEntry is all that a bucket takes from a range.
+type bucketEntry struct {
+	fingerprint uint64
+	leader      NodeID
+	needsReview bool
+}
+
+func bucketEntryOf(r *Range, isWatched bool) bucketEntry {
+	needsReview := isWatched || slices.ContainsFunc(r.Replicas, isUnsound)
+	return bucketEntry{r.Fingerprint(), r.Leader, needsReview}
 }
 
 // enterBucket adds a slot to its leader's bucket. The slot must be filled in, and be in no bucket.
 func (m *Map) enterBucket(at slotID) {
 	r := m.rangeAt(at)
-	m.enterBucketAs(at, r.Fingerprint())
+	m.enterBucketAs(at, bucketEntryOf(&r, m.slot(at).watched))
 }
 
-func (m *Map) enterBucketAs(at slotID, fingerprint uint64) {
+func (m *Map) enterBucketAs(at slotID, entry bucketEntry) {
 	s := m.slot(at)
-	leader := s.leaderAmong(m.replicas.get(s.replicas()))
-	s.bucket = m.firstBucket(leader) + bucketID(model.BucketOf(s.id))
+	s.bucket = m.firstBucket(entry.leader) + bucketID(model.BucketOf(s.id))
 	b := m.bucket(s.bucket)
 	s.bucketIndex = uint32(len(b.slots))
 	b.slots = append(b.slots, at)
-	b.sum += fingerprint
-	if m.needsReview(s) {
+	b.sum += entry.fingerprint
+	if entry.needsReview {
 		b.toReview++
 	}
 }

@@ -140,7 +140,7 @@ type Node struct {
 	recorded bool
 	// slots has the ranges with a replica on the node, in no order.
 	slots []slotID
-	// firstBucket is 0 until the node has led a range.
+	// firstBucket is 0 only if the node has never led a range.
 	firstBucket bucketID
 	// unheard is its last list in this term, which came at unheardAt. See unheard.go.
 	unheard   Unheard

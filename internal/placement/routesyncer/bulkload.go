@@ -164,5 +164,18 @@ func build(runs []*rangemap.SortedRun) (built *rangemap.Map, leftOver []byte) {
 		for done := range pending {
 			yield(<-done) // Build takes them all.
 		}
-	}, len(shares))
+	}, len(shares), together)
+}
+
+// together runs tasks side by side, as far as loaders allows.
+func together(tasks ...func()) {
+	var running errgroup.Group
+	running.SetLimit(loaders())
+	for _, task := range tasks {
+		running.Go(func() error {
+			task()
+			return nil
+		})
+	}
+	_ = running.Wait() // None can fail.
 }
