@@ -47,17 +47,24 @@ func (f *feedFile) load(maxBytes int) *routefeed.Saved {
 		return nil
 	}
 	blocks := make([]*routefeed.Block, len(parts)-1)
+	spread(len(blocks), func(i int) { blocks[i] = routefeed.ParseSaved(parts[1+i]) })
+	saved := routefeed.NewSaved(parts[0], blocks)
+	saved.Spread = spread
+	return saved
+}
+
+// spread calls do for each index below count, on up to maxParsers cores.
+func spread(count int, do func(i int)) {
 	parsers := min(runtime.GOMAXPROCS(0), maxParsers)
 	var parsing sync.WaitGroup
 	for first := range parsers {
 		parsing.Go(func() {
-			for i := first; i < len(blocks); i += parsers {
-				blocks[i] = routefeed.ParseSaved(parts[1+i])
+			for i := first; i < count; i += parsers {
+				do(i)
 			}
 		})
 	}
 	parsing.Wait()
-	return routefeed.NewSaved(parts[0], blocks)
 }
 
 // saveIfDue has a whole edition written in the background. It returns the last write's error.

@@ -63,6 +63,10 @@ func ParseSaved(encoded []byte) *Block {
 type Saved struct {
 	date  timestamp.Timestamp
 	table *Table
+	// Spread, unless it is nil, calls do for each index below count, side by side, and waits.
+	// rebuilt then has the changed pages of the last section that was supplied.
+	Spread  func(count int, do func(i int))
+	rebuilt []*Block
 
 	// changes are those since its date, in order, as far as a server has sent them.
 	changes [levelCount][]record
@@ -139,6 +143,10 @@ func (s *Saved) takeChanges(answer []byte) error {
 // What it was made from is no longer kept.
 func (s *Saved) supply(ref reference) *Block {
 	b := s.table.find(ref)
+	if i := slices.IndexFunc(s.rebuilt, ref.names); i >= 0 {
+		b = s.rebuilt[i]
+		s.rebuilt = s.rebuilt[i+1:]
+	}
 	if b == nil && s.hasChanges && ref.level != Nodes {
 		b = ParseSaved(s.rebuild(ref))
 	}
@@ -148,7 +156,21 @@ func (s *Saved) supply(ref reference) *Block {
 	if old := s.table.holder(ref.level, ref.Start); old != nil && old.Equal(ref.Span) {
 		s.table.drop(old)
 	}
+	if ref.level == Section && s.hasChanges && s.Spread != nil {
+		s.rebuildPagesOf(b)
+	}
 	return b
+}
+
+// rebuildPagesOf does ahead of time what supply would do for each page. A node's repair changes
+// most pages, and hashing them takes as long as loading the file.
+func (s *Saved) rebuildPagesOf(section *Block) {
+	s.rebuilt = make([]*Block, section.len())
+	s.Spread(section.len(), func(i int) {
+		if ref := section.child(i); s.table.find(ref) == nil {
+			s.rebuilt[i] = ParseSaved(s.rebuild(ref))
+		}
+	})
 }
 
 // rebuild merges the saved records of a span with the changes.

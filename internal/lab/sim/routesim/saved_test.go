@@ -34,6 +34,13 @@ func (w *feedWorld) restartFromFile(r *reader, files [][]byte) {
 		blocks = append(blocks, routefeed.ParseSaved(part))
 	}
 	r.saved = routefeed.NewSaved(parts[0], blocks)
+	if len(parts)%2 == 0 {
+		r.saved.Spread = func(count int, do func(int)) {
+			for i := range count {
+				do(i)
+			}
+		}
+	}
 }
 
 func TestSavedEditionsGiveOutNoOlderOrForgedRoute(t *testing.T) {
