@@ -2,6 +2,7 @@ package placement
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
@@ -25,12 +26,16 @@ type lockedMap struct {
 	ranges   *rangemap.Map
 	// onRouteChange is called, with all locks held, after a call of with has changed any route.
 	onRouteChange func()
+	// takenAt is when with last took the locks, by the clock now. That is a system call, of which
+	// each claim would otherwise make five.
+	now     func() time.Duration
+	takenAt time.Duration
 }
 
 // newSyncedMap returns an empty range map, and the syncer that replicates its routes to the other
 // members and to a file in dir. The syncer borrows the map and the locks.
 func newSyncedMap(m Member, dialer port.Dialer, dir string) (*lockedMap, *routesyncer.Syncer) {
-	locked := &lockedMap{ranges: rangemap.New()}
+	locked := &lockedMap{ranges: rangemap.New(), now: dialer.Machine.Now}
 	syncer := routesyncer.New(locked.ranges, &locked.syncMu, dialer, dir, m.Group)
 	syncer.ExcludeReadersWith(&locked.mu, &locked.routesMu)
 	locked.onRouteChange = syncer.RoutesChanged
@@ -69,6 +74,7 @@ func (m *lockedMap) with(use func(*rangemap.Map)) {
 	defer m.syncMu.Unlock()
 	m.routesMu.Lock()
 	defer m.routesMu.Unlock()
+	m.takenAt = m.now()
 	before := m.ranges.Stamp()
 	use(m.ranges)
 	if m.ranges.Stamp() != before {

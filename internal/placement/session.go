@@ -212,9 +212,8 @@ func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) t
 	for {
 		s.inbox.empty(func(reports []rangemap.Range) {
 			m.PrefetchReports(reports)
-			now := l.now() // That is a system call, which would cost each report a twentieth.
 			for i := range reports {
-				l.absorb(m, &reports[i], s, now)
+				l.absorb(m, &reports[i], s, l.ranges.takenAt)
 			}
 			l.reported.Add(uint64(len(reports)))
 		})
@@ -326,7 +325,7 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 				part.Leader = parent.Leader
 			}
 			// A part that would need corroboration gets its route once it has reported.
-			c := newClaim(&part, l.nodes.SpeakerOf(caller, &part), l.now())
+			c := newClaim(&part, l.nodes.SpeakerOf(caller, &part), l.ranges.takenAt)
 			if opposing, err := l.corroboration.opposing(m, &c); err == nil && len(opposing) == 0 {
 				l.ids.noteIDs(&part)
 				l.corroboration.noteVacated(m, &c)

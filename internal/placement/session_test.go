@@ -69,8 +69,9 @@ func TestANodeThatWasGivenUpConfirmsNothing(t *testing.T) {
 	var digest rangemap.Digest
 	digest.Add(&old)
 	l := &Leader{
-		ctx: t.Context(), ranges: &lockedMap{ranges: m}, sessions: streams{},
-		nodes: registry.Nodes{1: {Record: registry.Record{BannedBy: 2}}},
+		ctx: t.Context(), sessions: streams{},
+		ranges: &lockedMap{ranges: m, now: func() time.Duration { return 0 }},
+		nodes:  registry.Nodes{1: {Record: registry.Record{BannedBy: 2}}},
 	}
 	err := l.OpenSession(trust.Caller{}).confirm(1, func(m *rangemap.Map) (Message, error) {
 		_, err := m.ConfirmDigest(1, &digest, 0)
