@@ -36,7 +36,7 @@ type Queue[R comparable] struct {
 	// A range is in at most one of the sets of due. Those in postponed wait for Retry.
 	due       [urgencies]map[R]bool
 	postponed map[R]Urgency
-	// order lists each set of due, the oldest first. It may also have ranges that have left the set.
+	// order lists each set of due, the oldest first. It may also have ranges that have left it.
 	order [urgencies][]R
 
 	// These are serial numbers of packs: the last that was sent, the last with a report of each
