@@ -60,6 +60,11 @@ func (w *waker) set(began time.Time, at time.Duration, maySleep bool) {
 	}
 }
 
+// sharesLoop says that a loop keeps the time, and may have other clients to serve first.
+func (w *waker) sharesLoop() bool {
+	return w.owners != nil || (w.seat != (eventloop.Seat{}) && !w.seat.IsAlone())
+}
+
 func (w *waker) close() {
 	if w.owners != nil {
 		w.owners.Leave()

@@ -138,3 +138,51 @@ func TestAnAnswersWaitInTheSocketIsTheClientsOwn(t *testing.T) {
 	}
 	t.Error("no answer was known to have lain unread")
 }
+
+// lateLoop is an event loop that runs only when the test calls it.
+type lateLoop struct {
+	wake     func()
+	wakeAt   atomic.Pointer[time.Time]
+	settings atomic.Int32
+}
+
+func (l *lateLoop) Watch(_ int, _, wake func()) error {
+	l.wake = wake
+	return nil
+}
+
+func (l *lateLoop) WakeAt(at time.Time) {
+	l.wakeAt.Store(&at)
+	l.settings.Add(1)
+}
+
+func (*lateLoop) Leave() {}
+
+func TestRequestsSendNoRetriesPastALoopThatIsBehind(t *testing.T) {
+	listener := startScriptedFrontend(func(*fastlane.Session, fastlane.Frame) {})
+	defer listener.Close()
+	loop := new(lateLoop)
+	c, err := client.Dial(t.Context(), []string{listener.Addr().String()},
+		client.WithoutDatagrams(), client.WithEventLoop(loop))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// News of the session may send the retry too, but seldom.
+	for range 10 {
+		c.Request(receiverFunc(func() {}), 0)
+		time.Sleep(time.Until(*loop.wakeAt.Load()) + time.Millisecond)
+		before := loop.settings.Load()
+		wakeAt := loop.wakeAt.Load()
+		isOverdue := !wakeAt.IsZero() && time.Since(*wakeAt) > 0
+		c.Request(receiverFunc(func() {}), 0)
+		if isOverdue && loop.settings.Load() == before {
+			loop.wake()
+			if loop.settings.Load() == before {
+				t.Error("the loop's call has sent no retry")
+			}
+			return
+		}
+	}
+	t.Error("each request sent the retry that was overdue")
+}

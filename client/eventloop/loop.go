@@ -111,6 +111,9 @@ func (s Seat) Leave() {
 	l.vacant = append(l.vacant, s.index)
 }
 
+// IsAlone says that the loop has no other client.
+func (s Seat) IsAlone() bool { return s.loop.population() == 1 }
+
 func (l *Loop) population() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -193,10 +196,17 @@ func (l *Loop) timerFired() {
 }
 
 // Turn reads some sockets and fires some timers. It returns how many, and never blocks.
+//
+// While answers queue, they come first. A batch that leaves late gathers more requests meanwhile,
+// whereas an answer that is read late holds up both its own requests and the next batch.
 func (l *Loop) Turn() (events int) {
 	events = l.read()
+	timers := eventsPerTurn
+	if events == eventsPerTurn {
+		timers = 1 // A flood of datagrams must not stop them altogether.
+	}
 	now := time.Since(l.began)
-	for range eventsPerTurn {
+	for range timers {
 		wake := l.takeDue(now)
 		if wake == nil {
 			break

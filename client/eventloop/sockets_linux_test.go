@@ -46,6 +46,25 @@ func TestADatagramThatLiesBehindAnotherIsRead(t *testing.T) {
 	}
 }
 
+func TestAnswersThatQueueComeBeforeTimers(t *testing.T) {
+	l := newLoop(t)
+	wakes := 0
+	for range eventsPerTurn {
+		socket := socketWith(t, 1)
+		s, err := l.Join(socket, func() { syscall.Read(socket, []byte{0}) }, func() { wakes++ })
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.WakeAt(l.began, false)
+	}
+	if l.Turn(); wakes != 1 {
+		t.Errorf("%d timers fired while answers queued", wakes)
+	}
+	if l.Turn(); wakes != eventsPerTurn {
+		t.Errorf("only %d timers have fired once the answers were read", wakes)
+	}
+}
+
 func TestTheLastClientMayLeaveFromItsOwnRead(t *testing.T) {
 	var pool Pool
 	seat := make(chan Seat, 1)

@@ -25,6 +25,15 @@ func TestRedialsThatFeedAStormAreCaught(t *testing.T) {
 	caught("TestRedialsStayPrompt", "a frozen frontend", "redial.go", "widened-took", "widened")
 }
 
+func TestBacklogsThatFeedThemselvesAreCaught(t *testing.T) {
+	mutant.Caught(t, clientModule, "TestRequestsSendNoRetries", "each request sent", mutant.Edit{
+		File: "client/timestamp.go", Old: "isOverdue && c.waker.sharesLoop()",
+		New: "isOverdue && false",
+	})
+	mutant.Caught(t, clientModule+"/eventloop", "TestAnswersThatQueue", "while answers queued",
+		mutant.Edit{File: "client/eventloop/loop.go", Old: "timers = 1", New: "_ = timers"})
+}
+
 func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
 	for _, m := range []struct{ run, file, old, new, says string }{
 		{"TestALinkReopens", "ticketed.go", "s.replace()", "", "one that is gone"},
