@@ -6,7 +6,7 @@ request, and holds that *linger* between bursts. A slow controller raises it whi
 without placement, the p99 fell from between 11.8 and 20.5 ms to between 9.5 and 11.6, with 30% fewer messages.
 **That is far from the 6 ms that we wanted, and beside placement the gain is within the noise.**
 
-> **Later work.** [Cores of their own](own-cores.md) changed the controller's numbers, and what it counts as a queue.
+> **Later work.** [Cores of their own](own-cores.md) changed the controller's numbers, and [a rule from the load](linger-from-load.md) then replaced it.
 
 ## The problem
 

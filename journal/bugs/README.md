@@ -19,14 +19,17 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [fast-keeper-stalls-timestamps](fast-keeper-stalls-timestamps.md): one storage node's fast clock turns a pause of 3 s into half a minute without timestamps.
 - [fleet-keeps-timestamps-down](fleet-keeps-timestamps-down.md): after two members were off for 10 s, the gateways' tunnels kept timestamps down.
 - [floor-ends-reserve](floor-ends-reserve.md): two seconds without a leader stop timestamps until the storage nodes return.
+- [full-batches-dropped](full-batches-dropped.md): the busiest gateways' batches were held or dropped, although they obeyed their pace.
 - [keepers-in-one-zone](keepers-in-one-zone.md): the loss of the largest zone stops timestamps.
 - [late-election-old-time](late-election-old-time.md): the first timestamps after a pause were as old as the pause.
 - [lone-voter-clock](lone-voter-clock.md): one wrong date puts timestamps ahead for good.
 - [misdelivery](misdelivery.md): a message that reached the wrong member deafened it, or stopped the leader.
 - [pause-lag](pause-lag.md): time lags for minutes after a pause, and then jumps.
+- [queue-hidden-in-deferrals](queue-hidden-in-deferrals.md): a pinned loop moved its queue to where the pacer could not see it.
 - [regroup-full-disk](regroup-full-disk.md): with one full disk, a regrouping gets only one attempt.
 - [regroup-large-log](regroup-large-log.md): no leader after a power cut, if a log was slow to send.
 - [removal-as-disk-fills](removal-as-disk-fills.md): removing a member that is down, just as another's disk fills, stops the group.
+- [requests-outrun-reads](requests-outrun-reads.md): a process of many clients that had fallen behind kept itself behind.
 - [removal-no-election](removal-no-election.md): two of three members never elect after a removal.
 - [removed-member-runs-beside-cut-link](removed-member-runs-beside-cut-link.md): a removed member does not stop while its link to the leader is cut.
 - [replace-drops-live-member](replace-drops-live-member.md): `member replace` removed a running member at once, if its link to the leader was cut.

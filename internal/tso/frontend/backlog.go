@@ -68,6 +68,15 @@ func (d *deferrals) mustDefer(now time.Duration, from *tenant, behind bool) bool
 	return d.lead >= dominantLead && (d.waiting > 0 || (behind && contested))
 }
 
+// delayOf is how long an identity's messages have lately waited here. The pacer must see that like
+// a queue in the socket, from which it has only moved.
+func (d *deferrals) delayOf(now time.Duration, from *tenant) time.Duration {
+	if d.waiting == 0 || from != d.dominant {
+		return 0
+	}
+	return now - d.messages[d.head].arrivedAt
+}
+
 // push returns false if there is no room.
 func (r *ring) push(m message) bool {
 	if r.messages == nil {

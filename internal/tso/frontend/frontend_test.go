@@ -37,12 +37,20 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			Says: "to come down",
 		},
 		"TestAFloodsLinger": {
-			File: dir + "linger.go", Old: "calm*calm*calm*calm", New: "calm",
+			File: dir + "linger.go", Old: "lingerWindows = 64", New: "lingerWindows = 256",
 			Says: "after a flood",
 		},
-		"TestTheLengthOfPasses": {
-			File: dir + "linger.go", Old: "maxWeight = 4", New: "maxWeight = 400",
-			Says: "long passes have turned",
+		"TestLingeringShortens/half_the_capacity": {
+			File: dir + "linger.go", Old: "r.load = max(r.load, 1)", New: "",
+			Says: "of that with no linger",
+		},
+		"TestAnObedientGateways": {
+			File: dir + "session.go", Old: "interval := p.intervalFor(s.tenant)",
+			New: "interval := gap", Says: "held or dropped",
+		},
+		"TestAMembersPollSets": {
+			File: dir + "loop.go", Old: "if !isMembersPoll &&", New: "if (true || isMembersPoll) &&",
+			Says: "were deferred",
 		},
 		"TestRelaysShareABudget": {
 			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",
@@ -53,8 +61,8 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			New: "slices.Max(p.shares[bits.Len(0):])", Says: "FAIL.*with_two_identities",
 		},
 		"TestAStallLeavesNoLongLinger": {
-			File: dir + "linger.go", Old: "-toleratedExcess, maxExcess)",
-			New: "-toleratedExcess, 100*maxExcess)", Says: "raised the linger",
+			File: dir + "linger.go", Old: "ignoredWindows = 4",
+			New: "ignoredWindows = 0", Says: "raised the linger",
 		},
 		"TestOthersNeverLinger": {
 			File: dir + "pacer.go", Old: "p.tracker = lingerTracker{}", New: "",

@@ -7,90 +7,124 @@ package frontend
 // interval. A linger brings the same messages at about half the wait. But a quiet gateway hears of
 // it only in its last answer, so it must be in force before a burst begins.
 //
-// So there are two controllers. The quick one sets the interval, from the linger up, and deals with
-// surprises. The slow one here raises the linger while the interval has to exceed it, and otherwise
-// lets it sink. It needs no estimate of the frontend's capacity, and a linger that is too short
-// costs no more than the interval alone would. journal/lingering.md has the rivals and the figures.
+// A controller that waited for queues would have to let a burst overflow now and then, to learn
+// that its linger is still needed, and those bursts would be the p99. So the linger follows from
+// the loops' load instead: their messages, times the measured cost of one. Each short window says
+// what linger would have left the loops some room, and a high percentile of the last second's
+// windows is in force. The pacer's interval works from there up, and deals with surprises.
+// journal/linger-from-load.md has the rivals and the figures.
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// These are all shares of the linger plus minRound, so that no machine's speed is in them. They
-// hold the linger just above the knee, where about one burst in three needs the interval.
 const (
-	// An interval that exceeds the linger by less than toleratedExcess is taken for noise.
-	toleratedExcess = 0.02
-	// The linger rises by risePerS times the excess beyond that, of which at most maxExcess counts.
-	// A stall can make the interval very long, and must not leave such a linger behind.
-	risePerS  = 20
-	maxExcess = 0.4
-	// Nor does an interval count that is only coming down again, with the frontend under leastFull.
-	leastFull = 0.7
-	// It sinks by sinkPerS, which is 2% between bursts that are 200 ms apart. After calmS seconds
-	// with no rise that has doubled, and it goes on growing with the fourth power of the time.
-	sinkPerS = 0.08
-	calmS    = 0.5
+	// The busiest windows should leave the loops room to work off spareWork within one linger, but
+	// no more than maxRoom of their capacity. That is about the queue at the start of a burst, which
+	// finds most gateways with no batch open.
+	spareWork = minRound * 3 / 4
+	maxRoom   = 0.12
+	// A window is a few rounds, so that a burst of 50 ms fills two. The last second's are kept.
+	lingerWindow  = 16 * minRound
+	lingerWindows = 64
+	// So many windows may have needed more than is in force. A loop that has stalled runs at full
+	// speed until it has caught up, which must not pass for load.
+	ignoredWindows = 4
 )
 
-// lingerTracker is the slow controller. Its zero value is that of a frontend with room.
+// lingerTracker finds the linger. Its zero value is that of a frontend with room.
 type lingerTracker struct {
-	level time.Duration
-	// calmFor is how long the interval has not been needed.
-	calmFor time.Duration
+	// open sums up the rounds of the present window, each weighted by its length in seconds.
+	open struct{ seconds, load, spacing float64 }
+	// needs has the linger that each window called for, at its number modulo lingerWindows.
+	needs [lingerWindows]time.Duration
+	// elapsed is the length of all rounds so far, and ended the number of windows in that.
+	elapsed time.Duration
+	ended   int
+	linger  time.Duration
 }
 
-// round is what the slow controller hears of one round of the quick one.
+// round is what a lingerTracker hears of one round of the pacer.
 type round struct {
-	// interval is what the round has called for.
+	// interval was in force for that length of time.
 	length, interval time.Duration
-	// full is its rate of messages, as a share of the highest of the last seconds.
-	full float64
-	// isObeyed says that most of the messages came from gateways that can linger. The others get
-	// the linger as a longer interval, which would raise the median of a fleet of their kind.
-	isObeyed bool
+	// load is the round's rate of messages, as a share of the loops' capacity.
+	load float64
 }
 
 // step returns the linger after a round.
 func (t *lingerTracker) step(r round) time.Duration {
-	scale := float64(t.level + minRound)
-	excess := min(float64(r.interval-t.level)/scale-toleratedExcess, maxExcess)
-	t.calmFor += r.length
-	if r.isObeyed && excess > 0 {
-		t.calmFor = 0
+	t.open.seconds += r.length.Seconds()
+	t.open.load += r.length.Seconds() * r.load
+	// A pause beyond the linger saves about as many messages as a linger of half its length.
+	t.open.spacing += r.length.Seconds() * float64(t.linger+r.interval) / 2
+	t.elapsed += r.length
+	ended := int(t.elapsed / lingerWindow)
+	if ended == t.ended {
+		return t.linger
 	}
-	var rise float64
-	if t.calmFor == 0 && r.full > leastFull {
-		// A long round may be that of a stall, so most of it does not count.
-		rise = risePerS * excess * min(r.length, 2*(t.level+minRound)+r.interval/8).Seconds()
+	need := neededLinger(t.open.load/t.open.seconds, time.Duration(t.open.spacing/t.open.seconds))
+	t.open = lingerTracker{}.open
+	// A round that spans several windows may be that of a stall, so it calls for a rise only once.
+	for window := max(t.ended+1, ended-lingerWindows); window < ended; window++ {
+		t.needs[window%lingerWindows] = min(need, t.linger)
 	}
-	calm := t.calmFor.Seconds() / calmS
-	sink := sinkPerS * (1 + calm*calm*calm*calm) * r.length.Seconds()
-	t.level += time.Duration(scale * max(rise-sink, -1))
-	t.level = min(max(t.level, 0), fastlane.MaxInterval)
-	if t.level < minRound/2 {
-		return 0 // It would save few messages, and cost each gateway a timer for every batch.
-	}
-	return t.level
+	t.needs[ended%lingerWindows] = need
+	t.ended = ended
+	sorted := t.needs
+	slices.Sort(sorted[:])
+	t.linger = sorted[lingerWindows-1-ignoredWindows]
+	return t.linger
 }
 
-// unseenDelay takes the length of a loop's pass. A request waits about that long for itself and
-// its grant to be read, even while no queue stands in the socket. Passes grow as a loop nears its
-// capacity, so counting them leaves it some room. That is only worth a linger, and not a pause.
+// neededLinger is the linger that would have left just enough room, where another brought a load.
 //
-// The queue that the pacer aims for grows with the linger. Up to a point the weight of a pass does
-// too, so that the same room is left: a pass is then about a quarter as long as a full one.
-func (p *pacer) unseenDelay(pass time.Duration) time.Duration {
-	const maxWeight = 4
-	linger := time.Duration(p.linger.Load())
-	if linger == 0 {
-		return 0
+// Under a linger T, a gateway with the rate r sends r/(1+rT) messages a second. So a fleet's
+// messages fall as a power of T: the first if all are busy, and about a half under Zipf's law. This
+// assumes two thirds. An error costs only another step, since the next windows start from there.
+func neededLinger(load float64, linger time.Duration) time.Duration {
+	// A load that is far over the capacity shows only that the estimate of that is too low.
+	const maxLoad = 1.1
+	room := min(float64(spareWork)/float64(linger+minRound), maxRoom)
+	factor := math.Pow(min(load, maxLoad)/(1-room), 1.5)
+	need := time.Duration(factor*float64(linger+minRound)) - minRound
+	if need < minRound/2 {
+		return 0 // It would save few messages, and cost each gateway a timer for every batch.
 	}
-	weight := min(max(float64(minRound+linger)/float64(2*minRound), 1), maxWeight)
-	return time.Duration(weight * float64(min(pass, minRound/2)))
+	return min(need, fastlane.MaxInterval)
+}
+
+// setCapacity takes how many loops serve gateways, and the time that one needs for a message. That
+// is zero until it has been measured.
+func (p *pacer) setCapacity(loops int, perMessage time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.secondsPerMessage = perMessage.Seconds() / float64(loops)
+}
+
+// stepLinger ends a round, and returns the next linger. full is as for control.
+// The caller holds mu.
+func (p *pacer) stepLinger(length time.Duration, full float64) time.Duration {
+	r := round{length: length, interval: p.current()}
+	// A gateway that cannot linger gets a longer interval instead. That would raise the median of a
+	// fleet of its kind.
+	if !p.reports.mostlyLinger() {
+		return p.tracker.step(r)
+	}
+	r.load = float64(p.reports.count()) * p.secondsPerMessage / length.Seconds()
+	// The bottleneck may be a network card, or a host that withholds cores. So a frontend that needs
+	// a pause is full, unless that pause is only coming down again after a stall.
+	const leastFull = 0.7
+	needsPause := r.interval-p.tracker.linger > (p.tracker.linger+minRound)/10
+	if needsPause && full > leastFull {
+		r.load = max(r.load, 1)
+	}
+	return p.tracker.step(r)
 }
 
 // noteLingering counts a message that note has been given, if its sender can linger.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -48,6 +49,9 @@ func TestLingeringShortensTheLongestWaits(t *testing.T) {
 		{"at the target", func(*fleet) {}, 0.75},
 		{"on 4 cores of 10", func(f *fleet) { f.service = f.service * 10 / 4 }, 0.85},
 		{"on 20 cores", func(f *fleet) { f.service /= 2 }, 0.85},
+		{"with half the capacity that it seems to have", func(f *fleet) {
+			f.measuredService = f.service / 2
+		}, 0.85},
 		{"with an even load", func(f *fleet) {
 			f.isUneven = false
 			f.active = func(time.Duration) int { return 278 }
@@ -61,7 +65,7 @@ func TestLingeringShortensTheLongestWaits(t *testing.T) {
 			}
 		}, 0.85},
 		{"in a flood", func(f *fleet) { withFlood(f, 3*s, 6*s) }, 0.95},
-		{"1.5 s after a flood", func(f *fleet) { withFlood(f, s, 3*s) }, 0.85},
+		{"a second after a flood", func(f *fleet) { withFlood(f, s, 3*s) }, 0.85},
 		{"with a tenth of older gateways", func(f *fleet) {
 			f.lingeringTenths = min(f.lingeringTenths, 9)
 		}, 0.8},
@@ -109,45 +113,39 @@ func TestAFloodsLingerIsSoonDropped(t *testing.T) {
 	}
 }
 
-// Short passes must not keep a linger of any length in force, and long ones must raise it.
-func TestTheLengthOfPassesMovesALinger(t *testing.T) {
-	after := func(linger, pass time.Duration) time.Duration {
-		var p pacer
-		p.tracker.level = linger
-		p.linger.Store(int64(linger))
-		p.interval.Store(int64(linger))
-		from := new(tenant)
-		for now := time.Millisecond; now < 5*time.Second; now += time.Millisecond {
-			var own reports
-			for range 100 {
-				p.note(&own, from, 0, p.unseenDelay(pass))
-				own.noteLingering(from, true)
+// Whatever the fleet, the bursts must fit under the linger alone, and must not leave much room.
+func TestTheLingerSettlesWhereTheBurstsJustFit(t *testing.T) {
+	for name, power := range map[string]float64{"quiet": 0.25, "uneven": 0.5, "busy": 1} {
+		const right = 5 * time.Millisecond
+		var tracker lingerTracker
+		for now := time.Duration(0); now < 8*time.Second; now += 2 * time.Millisecond {
+			linger := tracker.linger
+			load := math.Pow(float64(right+minRound)/float64(linger+minRound), power)
+			load *= 1 - maxRoom
+			if now%(250*time.Millisecond) >= 50*time.Millisecond {
+				load /= 2
 			}
-			p.collect(now, &own)
+			r := round{length: 2 * time.Millisecond, interval: linger, load: min(load, 1)}
+			if load > 1 {
+				r.interval += 2 * time.Millisecond
+			}
+			tracker.step(r)
+			if now > 4*time.Second && (linger-right).Abs() > right/5 {
+				t.Fatalf("after %v, a %s fleet lingers for %v, not %v", now, name, linger, right)
+			}
 		}
-		return p.lingerFor(from)
-	}
-	const short = 50 * time.Microsecond
-	const long = 200 * time.Microsecond
-	for _, linger := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
-		if got := after(linger, short); got != 0 {
-			t.Errorf("short passes have turned a linger of %v into %v", linger, got)
-		}
-		if got := after(linger, long); got <= linger || got > 25*time.Millisecond {
-			t.Errorf("long passes have turned a linger of %v into %v", linger, got)
-		}
-	}
-	if got := after(0, long); got != 0 {
-		t.Errorf("long passes alone have started a linger of %v", got)
 	}
 }
 
 func TestAStallLeavesNoLongLingerBehind(t *testing.T) {
-	tracker := lingerTracker{level: 4 * time.Millisecond}
+	tracker := lingerTracker{linger: 4 * time.Millisecond}
+	for i := range tracker.needs {
+		tracker.needs[i] = tracker.linger
+	}
 	var linger time.Duration
 	for range 3 {
 		linger = tracker.step(round{
-			length: 30 * time.Millisecond, interval: 30 * time.Millisecond, full: 1, isObeyed: true,
+			length: 30 * time.Millisecond, interval: 30 * time.Millisecond, load: 1,
 		})
 	}
 	if linger > 6*time.Millisecond {
@@ -160,6 +158,7 @@ func TestOthersNeverLingerForALiar(t *testing.T) {
 	var p pacer
 	liar := &tenant{bucket: 1}
 	honest := &tenant{bucket: 2}
+	p.setCapacity(1, 33*time.Microsecond)
 	var longest time.Duration
 	for now := time.Millisecond; now < 4*time.Second; now += time.Millisecond {
 		var own reports
@@ -193,6 +192,27 @@ func TestOnlyAFullBatchThatCouldLingerMayComeEarly(t *testing.T) {
 		s := &session{Session: &fastlane.Session{WantsLingering: c.canLinger}, tenant: new(tenant)}
 		if gap := p.leastGap(s, c.count); gap != c.want {
 			t.Errorf("%+v must leave %v", c, gap)
+		}
+	}
+}
+
+// A gateway's batches are now full and now not. Its interval barely exceeds the linger.
+func TestAnObedientGatewaysFullBatchesAreServedAtOnce(t *testing.T) {
+	const linger = 5 * time.Millisecond
+	l := &loop{frontend: new(Frontend), queue: batch.New[requester](policy)}
+	l.frontend.pacer.linger.Store(int64(linger))
+	l.frontend.pacer.interval.Store(int64(linger + linger/100))
+	s := &session{Session: &fastlane.Session{WantsLingering: true}, tenant: new(tenant)}
+	for range 100 {
+		for _, count := range []uint32{batch.Plenty - 1, batch.Plenty, batch.Plenty} {
+			l.now += linger + linger/100
+			if count == batch.Plenty {
+				l.now -= linger * 3 / 4
+			}
+			m := message{requester{session: s, arrivedAt: l.now}, fastlane.Ask, count, nil}
+			if isKept := l.triage(&m); !isKept || l.early.waiting > 0 {
+				t.Fatalf("after %v, a batch of %d was held or dropped", l.now, count)
+			}
 		}
 	}
 }

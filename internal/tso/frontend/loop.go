@@ -59,8 +59,6 @@ type loop struct {
 	reportedAt time.Duration
 	pauses     pauseWatch
 	outbox     outbox
-	// lastPass is how long the pass before this one took.
-	lastPass time.Duration
 	// answered counts the datagrams that the present pass has sent to gateways.
 	answered int
 	// warmed is written by warmSessions, and never read.
@@ -154,8 +152,7 @@ func (l *loop) report(read int) {
 	if l.onlyPolls {
 		return
 	}
-	l.lastPass = udp.Elapsed() - l.waiter.WokeAt()
-	l.frontend.cost.NotePass(l.lastPass, read+l.answered)
+	l.frontend.cost.NotePass(udp.Elapsed()-l.waiter.WokeAt(), read, l.answered)
 	// A round from which the requests are hidden would pass for a calm one.
 	isBlind := l.pauses.isHiding && read+l.answered > 0
 	if l.now-l.reportedAt > minRound/2 && !isBlind {
@@ -272,7 +269,6 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 	}
 	l.warmSessions(n)
 	isAfterPause := l.pauses.sawPause(l.now, inSocket)
-	queued := inSocket + l.frontend.pacer.unseenDelay(l.lastPass)
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
 		isStale := f.Kind == fastlane.Ask && inSocket > staleAfter
@@ -313,6 +309,7 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 		who.paced = request.Paced
 		m := message{who, f.Kind, request.Count, request.Claims}
 		if f.Kind == fastlane.Ask && !isAfterPause {
+			queued := inSocket + l.deferrals.delayOf(l.now, s.tenant)
 			l.frontend.pacer.note(&l.reports, s.tenant, request.Delay, queued)
 			l.reports.noteLingering(s.tenant, s.WantsLingering)
 		}
@@ -328,12 +325,15 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 func (l *loop) triage(m *message) (kept bool) {
 	from := m.session.tenant
 	if m.kind == fastlane.Ask {
-		interval := l.frontend.pacer.leastGap(m.session, m.count)
-		if ahead := m.session.aheadBy(l.now, interval); ahead > 0 {
-			return ahead < earlyIntervals*interval && l.early.push(*m)
+		pacer := &l.frontend.pacer
+		if ahead := m.session.aheadBy(l.now, pacer, m.count); ahead > 0 {
+			return ahead < earlyIntervals*pacer.intervalFor(from) && l.early.push(*m)
 		}
 	}
-	if l.deferrals.mustDefer(l.now, from, l.fullBursts >= udp.Backlog) {
+	// Members' polls have a socket of their own, which pinned loops read first. So they are no
+	// reason to set a fleet's messages aside.
+	isMembersPoll := m.kind != fastlane.Ask && m.session.fromMember
+	if !isMembersPoll && l.deferrals.mustDefer(l.now, from, l.fullBursts >= udp.Backlog) {
 		return l.deferrals.push(*m)
 	}
 	l.serve(m)

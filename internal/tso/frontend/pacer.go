@@ -87,6 +87,8 @@ type pacer struct {
 	calm      int
 	surge     surge
 	tracker   lingerTracker
+	// secondsPerMessage is the inverse of the loops' capacity.
+	secondsPerMessage float64
 	// shares holds moving sums (EWMA) of each bucket's messages.
 	shares [buckets]float64
 	// perS is the rate of messages, and peakPerS the highest of late.
@@ -147,10 +149,9 @@ func (p *pacer) collect(now time.Duration, own *reports) {
 	}
 	full := float64(p.reports.count()) / length.Seconds() / max(p.peakPerS, 1)
 	interval := p.control(delay, full)
-	linger := p.tracker.step(round{
-		length: length, interval: interval, full: full, isObeyed: p.reports.mostlyLinger(),
-	})
-	p.linger.Store(int64(linger))
+	linger := p.stepLinger(length, full)
+	// When the linger falls, the interval keeps only its excess over that.
+	interval -= max(time.Duration(p.linger.Swap(int64(linger)))-linger, 0)
 	p.interval.Store(int64(max(interval, linger)))
 	p.intervalSum += p.current()
 	p.rounds++
@@ -255,7 +256,9 @@ func (s bucketReports) networkDelay() time.Duration {
 	return time.Duration((mean - deviation) / 2)
 }
 
-// control takes one round's delay and how full it was (see round), and returns the next interval.
+// control takes one round's delay, and its rate of messages as a share of the highest of late. It
+// returns the next interval.
+//
 // Gateways count the interval from when their batch left the queue, so a round of them all is the
 // interval plus the delay, and whatever is added to the one comes off the other.
 func (p *pacer) control(delay time.Duration, full float64) time.Duration {

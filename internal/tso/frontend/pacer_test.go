@@ -29,6 +29,8 @@ type fleet struct {
 	// service, if set, replaces simulatedService. With isUneven, requests follow Zipf's law.
 	service  time.Duration
 	isUneven bool
+	// measuredService, if set, is what the frontend takes its service time for.
+	measuredService time.Duration
 	// The first others of the gateways have a second identity.
 	others int
 	// lingeringTenths of the gateways can linger.
@@ -154,6 +156,7 @@ func (f *fleet) ask(g *simulatedGateway) {
 
 func (f *fleet) serve(g *simulatedGateway, serial uint64, delay, inSocket time.Duration) {
 	if !f.unpaced {
+		f.pacer.setCapacity(1, cmp.Or(f.measuredService, f.service, simulatedService))
 		f.pacer.note(&f.reports, g.tenant, delay, inSocket)
 		f.reports.noteLingering(g.tenant, g.lingers)
 		f.pacer.collect(f.now, &f.reports)

@@ -49,7 +49,9 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 		fe.setPinned(0)
 	}
 	fe.steering.Limit(loops)
-	work := float64(self.Messages) * fe.cost.PerMessage().Seconds()
+	perMessage := fe.cost.PerMessage()
+	fe.pacer.setCapacity(loops, perMessage)
+	work := float64(self.Messages) * perMessage.Seconds()
 	fe.steering.Review(work, arePinned || isBusy(*self))
 }
 

@@ -152,14 +152,18 @@ func mayBeGateway(caller trust.Caller) bool {
 
 // aheadBy charges an Ask to the session's pacing account (GCRA), and says how far beyond
 // earlyIntervals it has run ahead. Loops that race here may lose a charge, which does no harm.
-func (s *session) aheadBy(now, interval time.Duration) time.Duration {
-	if interval == 0 {
+//
+// A full batch costs less than an interval, but may run as far ahead as any other.
+func (s *session) aheadBy(now time.Duration, p *pacer, count uint32) time.Duration {
+	gap := p.leastGap(s, count)
+	if gap == 0 {
 		return 0
 	}
+	interval := p.intervalFor(s.tenant)
 	debt := max(time.Duration(s.pacedUntil.Load())-now, 0)
-	// Each Ask is charged only seven eighths of the interval, so that an obedient gateway slowly
+	// Each Ask is charged only seven eighths of its gap, so that an obedient gateway slowly
 	// pays off its retries.
-	charged := min(debt+interval-interval/8, (2*earlyIntervals+1)*interval)
+	charged := min(debt+gap-gap/8, (2*earlyIntervals+1)*interval)
 	s.pacedUntil.Store(int64(now + charged))
 	return debt - earlyIntervals*interval
 }
@@ -382,7 +386,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		case !s.admit(now, f, count, false):
 			s.loop.counters.refused.Add(1)
 		case f.Kind == fastlane.Ask:
-			time.Sleep(s.aheadBy(now, fe.pacer.leastGap(s, count)))
+			time.Sleep(s.aheadBy(now, &fe.pacer, count))
 			s.handOff(requester{session: s, serial: f.Serial, arrivedAt: now}, request)
 		case f.Kind == fastlane.Detour:
 			who := requester{session: s, serial: f.Serial}

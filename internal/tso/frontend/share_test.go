@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
 func ownerNamed(role trust.Role, name string) trust.Owner {
@@ -93,6 +95,39 @@ func TestOnlyTheDominantIdentityWaitsAndOnlyForAnother(t *testing.T) {
 	}
 	if !d.mustDefer(time.Second, flood, true) {
 		t.Error("a flood was not deferred")
+	}
+}
+
+// behindLoop has a backlog of one fleet's Asks, and has just read another caller's message.
+func behindLoop(other *session, kind fastlane.Kind) (l *loop, fleet *tenant) {
+	l = &loop{frontend: new(Frontend), queue: batch.New[requester](policy), now: time.Second}
+	l.fullBursts = udp.Backlog
+	gateway := &session{Session: new(fastlane.Session), tenant: new(tenant)}
+	for i := range 200 {
+		if i == 100 {
+			l.triage(&message{requester{session: other, arrivedAt: l.now}, kind, 1, nil})
+		}
+		l.triage(&message{requester{session: gateway, arrivedAt: l.now}, fastlane.Ask, 1, nil})
+	}
+	return l, gateway.tenant
+}
+
+func TestAMembersPollSetsNoFleetAside(t *testing.T) {
+	member := &session{tenant: new(tenant), fromMember: true}
+	if l, _ := behindLoop(member, fastlane.Poll); l.deferrals.waiting > 0 {
+		t.Errorf("%d messages were deferred for a member's poll", l.deferrals.waiting)
+	}
+}
+
+func TestOnlyTheDeferredIdentityIsKnownToWait(t *testing.T) {
+	other := &session{Session: new(fastlane.Session), tenant: new(tenant)}
+	l, fleet := behindLoop(other, fastlane.Ask)
+	later := l.now + time.Millisecond
+	if delay := l.deferrals.delayOf(later, fleet); delay != time.Millisecond {
+		t.Errorf("messages that were deferred 1 ms ago have waited for %v", delay)
+	}
+	if delay := l.deferrals.delayOf(later, other.tenant); delay != 0 {
+		t.Errorf("an identity that is served at once has waited for %v", delay)
 	}
 }
 
