@@ -1573,6 +1573,11 @@ These changes were not named above:
   frontends that are kept apart, and that no liar or squatter takes more than half of the loops.
 - `TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer` and `TestAFrontendSaysItIsOverloadedOnlyWhileThatLasts` gained cases.
 
+## The linger from load
+
+`TestTheLengthOfPassesMovesALinger` and its mutant went with [the rule that they guarded](linger-from-load.md). `TestTheLingerSettlesWhereTheBurstsJustFit` checks the new one. `TestAStallLeavesNoLongLingerBehind` and
+`TestOthersNeverLingerForALiar` now give the tracker a load, and keep their limits. The mutants of the first and of `TestAFloodsLingerIsSoonDropped` remove the new rule's safeguards.
+
 ## Vouching and foundings
 
 - `TestANodeWhoseDataMayBeAheadIsTurnedAway` splits the first range before it reports another, and `TestWhatVettingHasFoundOutlastsAFailoverAndARestore` really gives its empty node a range.
