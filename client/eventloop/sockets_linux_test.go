@@ -57,10 +57,12 @@ func TestAnswersThatQueueComeBeforeTimers(t *testing.T) {
 		}
 		s.WakeAt(l.began, false)
 	}
-	if l.Turn(); wakes != 1 {
+	l.Turn()
+	if wakes != 1 {
 		t.Errorf("%d timers fired while answers queued", wakes)
 	}
-	if l.Turn(); wakes != eventsPerTurn {
+	l.Turn()
+	if wakes != eventsPerTurn {
 		t.Errorf("only %d timers have fired once the answers were read", wakes)
 	}
 }

@@ -49,8 +49,8 @@ func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
 			New: "interval := gap", Says: "held or dropped",
 		},
 		"TestAMembersPollSets": {
-			File: dir + "loop.go", Old: "if !isMembersPoll &&", New: "if (true || isMembersPoll) &&",
-			Says: "were deferred",
+			File: dir + "loop.go", Old: "if !isMembersPoll &&",
+			New: "if (true || isMembersPoll) &&", Says: "were deferred",
 		},
 		"TestRelaysShareABudget": {
 			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",

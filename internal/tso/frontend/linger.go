@@ -25,8 +25,8 @@ import (
 
 const (
 	// The busiest windows should leave the loops room to work off spareWork within one linger, but
-	// no more than maxRoom of their capacity. That is about the queue at the start of a burst, which
-	// finds most gateways with no batch open.
+	// no more than maxRoom of their capacity. That is about the queue at the start of a burst,
+	// which finds most gateways with no batch open.
 	spareWork = minRound * 3 / 4
 	maxRoom   = 0.12
 	// A window is a few rounds, so that a burst of 50 ms fills two. The last second's are kept.
@@ -117,8 +117,8 @@ func (p *pacer) stepLinger(length time.Duration, full float64) time.Duration {
 		return p.tracker.step(r)
 	}
 	r.load = float64(p.reports.count()) * p.secondsPerMessage / length.Seconds()
-	// The bottleneck may be a network card, or a host that withholds cores. So a frontend that needs
-	// a pause is full, unless that pause is only coming down again after a stall.
+	// The bottleneck may be a network card, or a host that withholds cores. So a frontend that
+	// needs a pause is full, unless that pause is only coming down again after a stall.
 	const leastFull = 0.7
 	needsPause := r.interval-p.tracker.linger > (p.tracker.linger+minRound)/10
 	if needsPause && full > leastFull {
