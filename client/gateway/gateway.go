@@ -147,7 +147,7 @@ func (g *Gateway[T]) Tick(now time.Duration) (wakeAt time.Duration, mustWake boo
 // timeout is the time from a batch that has just been sent to its retry.
 func (g *Gateway[T]) timeout(now time.Duration) time.Duration {
 	waited := now - g.askedAt
-	timeout := g.hedger.timeout(now, g.retries, waited, g.choice.waits.recent)
+	timeout := g.hedger.timeout(now, g.retries, waited)
 	// A frontend holds a batch for seconds, and answers it as soon as an outage ends. So rarer
 	// retries cost a large fleet little.
 	timeout = max(timeout, min(waited/4, g.Fleet().TurnGap()/2, maxFleetRetryGap))
@@ -365,13 +365,14 @@ func (g *Gateway[T]) learn(
 		// A hedge was needless if this answer came first after all. It also counts as needless if
 		// the frontend is saturated, because it then only moved load to another that probably is
 		// too.
-		g.hedger.measure(roundTrip, c.waits.recent, useful || answer.Interval > 0)
+		g.hedger.measure(roundTrip, useful || answer.Interval > 0)
 		if answer.Interval > 0 {
 			g.hedger.pacedUntil = now + pacedMemory
 		}
 		// No other frontend would cure the gateway's own lateness. In a race it cancels out.
 		untilArrival := roundTrip - answer.Unread
 		c.waits.measure(costOf(untilArrival), untilArrival-answer.Held)
+		g.hedger.noteRoundTrip(untilArrival)
 		c.waits.held.note(now, min(answer.Held, roundTrip))
 	}
 	from.pauses.note(now, answer.Interval)

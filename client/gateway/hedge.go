@@ -66,6 +66,8 @@ type hedger struct {
 	// half after each needless hedge, and falls by 1/128 after each timely answer. It is zero at
 	// first.
 	delay time.Duration
+	// roundTrip is an EWMA. It leaves out the pause between batches, which makes no answer late.
+	roundTrip time.Duration
 	// needless counts the hedges in a row that gained nothing, because the first attempt was
 	// answered first after all.
 	needless int
@@ -89,7 +91,7 @@ func (h *hedger) spend() { h.tokens = max(h.tokens-1, 0) }
 // measure takes the round trip of a first attempt. If that was late and its hedge was needless, the
 // delay rises. If the hedge helped, the delay stays as it is, unless tokens are running out. A lost
 // batch is never measured, so loss does not delay the hedges that make up for it.
-func (h *hedger) measure(roundTrip, recent time.Duration, needless bool) {
+func (h *hedger) measure(roundTrip time.Duration, needless bool) {
 	switch {
 	case h.delay == 0:
 		h.delay = 2 * roundTrip
@@ -106,7 +108,18 @@ func (h *hedger) measure(roundTrip, recent time.Duration, needless bool) {
 		h.delay = max(h.delay, roundTrip+roundTrip/4)
 	}
 	// On a steady path the delay would otherwise sink to the round trip, and then rise by half.
-	h.delay = min(max(h.delay, minHedgeDelay, recent+recent/4), maxRetryGap)
+	h.delay = min(max(h.delay, minHedgeDelay, h.roundTrip+h.roundTrip/4), maxRetryGap)
+}
+
+func (h *hedger) noteRoundTrip(took time.Duration) { h.roundTrip = followCapped(h.roundTrip, took) }
+
+// followCapped moves a fast EWMA, which is zero at first. The sample is capped. Otherwise one stall
+// would look like a long path, and the next failure would be noticed late.
+func followCapped(mean, sample time.Duration) time.Duration {
+	if mean == 0 {
+		return sample
+	}
+	return mean + (min(sample, 2*mean+8*time.Millisecond)-mean)/8
 }
 
 // notePatience takes any answer. A copy over TCP costs a frontend three times what a datagram does.
@@ -135,11 +148,10 @@ func (h *hedger) notePause(roundTrip time.Duration, overtaken bool) {
 	}
 }
 
-// timeout is how long to wait for an answer before the next retry, given the retries so far, the
-// time since the first attempt, and the recent cost of a batch.
-func (h *hedger) timeout(
-	now time.Duration, retries int, waited, recent time.Duration,
-) time.Duration {
+// timeout is how long to wait for an answer before the next retry, given the retries so far and
+// the time since the first attempt.
+func (h *hedger) timeout(now time.Duration, retries int, waited time.Duration) time.Duration {
+	recent := h.roundTrip
 	timeout := firstHedgeDelay
 	if h.delay != 0 {
 		timeout = min(max(h.delay, recent+recent/4), max(maxHedgeDelay, 2*recent))
@@ -194,13 +206,9 @@ func (w *windowedMin) least() time.Duration { return min(w.present, w.previous) 
 // measure takes the cost of a batch, and the part of its round trip that the network took.
 func (w *waits) measure(cost, path time.Duration) {
 	if w.recent == 0 {
-		w.recent = cost
 		w.usual = cost
 	}
-	// The sample is capped. Otherwise one stall would look like a long path, and the next failure
-	// would be noticed late.
-	cost = min(cost, 2*w.recent+8*time.Millisecond)
-	w.recent += (cost - w.recent) / 8
+	w.recent = followCapped(w.recent, cost)
 	if w.recent > w.usual {
 		w.usual += (w.recent - w.usual) / 128
 	} else {

@@ -64,3 +64,21 @@ func TestALateReaderSendsNoMoreThanOneBatchInARoundTrip(t *testing.T) {
 	f.run(2 * time.Second)
 	f.wantBetween("batches from each gateway", float64(f.run(time.Second).batches)/20, 50, 100)
 }
+
+// A pause makes no answer late. If hedges waited for it too, a failure would cost it twice.
+func TestAFrozenFrontendCostsItsPacedGatewaysOnePause(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{14 * ms, 30 * ms, 50 * ms} {
+		f := newFleet(t, 0)
+		f.warmUp(peakPerS)
+		for _, fe := range f.frontends {
+			fe.listing.Interval = pause
+			fe.lingers = true
+		}
+		f.run(time.Second)
+		f.frontends[2].frozenUntil = time.Hour
+		p := f.run(time.Second)
+		f.wantAtMost("the stall beside a pause", p.worst(), pause+11*ms)
+		f.wantBetween("the share of extra messages", p.extra(), 0, maxExtra)
+	}
+}

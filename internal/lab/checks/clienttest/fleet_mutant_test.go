@@ -119,6 +119,8 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 	caught("TestASilentSubstitute", "its messages", "gateway.go",
 		"g.choice.noteLateSubstitute(now, g.substituted)", "")
 	caught("TestASilentSubstitute", "repeats", "gateway.go", "standby == g.substituted", "false")
+	caught("TestAFrozenFrontendCosts", "the stall beside a pause", "gateway.go",
+		"noteRoundTrip(untilArrival)", "noteRoundTrip(costOf(untilArrival))")
 	caught("TestALateReader", "batches", "gateway.go", "now - outcome.Unread", "now")
 	caught("TestGatewaysLeaveASlowFrontendAt", "its share", "race.go",
 		"c.waits.recent <= interval && ", "")
