@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/reread"
 )
 
@@ -54,8 +55,7 @@ func (c *Certificates) CoordinatorTLS() *tls.Config { return c.configFor("member
 // Give it to Router.DialNode, because by itself it does not know who has been revoked.
 func (c *Certificates) StorageNodeTLS() *tls.Config { return c.configFor("store") }
 
-// configFor accepts servers that have one of the roles. A certificate's role is its one
-// organizational unit.
+// configFor accepts servers that have one of the roles.
 func (c *Certificates) configFor(roles ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -65,15 +65,14 @@ func (c *Certificates) configFor(roles ...string) *tls.Config {
 		},
 		// This runs after crypto/tls has checked the signature and the host name.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			subject := state.PeerCertificates[0].Subject
-			units := subject.OrganizationalUnit
-			if len(units) == 1 && slices.Contains(roles, units[0]) {
+			of := holder.Of(state.PeerCertificates[0])
+			if slices.Contains(roles, of.Role) {
 				return nil
 			}
 			return &tls.CertificateVerificationError{
 				UnverifiedCertificates: state.PeerCertificates,
 				Err: fmt.Errorf("%q has the role %v, and not one of %v: check the address",
-					subject.CommonName, units, roles),
+					of.Name, []string{of.Role}, roles),
 			}
 		},
 	}

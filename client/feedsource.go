@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/routefeed"
 	"github.com/ledgerline/meridian/client/statement"
 )
@@ -181,8 +182,8 @@ func (v *headVerifier) checkChain(chain []*x509.Certificate) error {
 	if v.member != nil && bytes.Equal(leaf.Raw, v.member.Raw) && time.Now().Before(leaf.NotAfter) {
 		return nil
 	}
-	if !slices.Equal(leaf.Subject.OrganizationalUnit, []string{"member"}) {
-		return fmt.Errorf("%q is no member", leaf.Subject.CommonName)
+	if of := holder.Of(leaf); of.Role != "member" {
+		return fmt.Errorf("%q is no member", of.Name)
 	}
 	options := x509.VerifyOptions{Roots: v.config.RootCAs, Intermediates: x509.NewCertPool()}
 	for _, cert := range chain[1:] {

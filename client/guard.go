@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -164,8 +163,7 @@ func (g *guard) check(cert *x509.Certificate) error {
 	if g.tally.Refuses(cert) {
 		return errRevoked(cert)
 	}
-	isMember := slices.Equal(cert.Subject.OrganizationalUnit, []string{"member"})
-	if isMember && g.watcher.HasLapsed() {
+	if revoked.IsMember(cert) && g.watcher.HasLapsed() {
 		return revoked.ErrLapsed
 	}
 	return nil

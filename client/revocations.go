@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/revoked"
 )
 
@@ -109,7 +110,7 @@ func (c *Client) relaysInUse() (addrs []string) {
 }
 
 func errRevoked(cert *x509.Certificate) error {
-	return fmt.Errorf("the certificate of %q has been revoked", cert.Subject.CommonName)
+	return fmt.Errorf("the certificate of %q has been revoked", holder.Of(cert).Name)
 }
 
 // watchListedMembers is for a client that was given only relays' addresses. The lock must be held.

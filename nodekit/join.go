@@ -3,11 +3,13 @@ package nodekit
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -134,13 +136,20 @@ func (c Config) dial(addr string) (*grpc.ClientConn, error) {
 		}))
 }
 
+var memberID = regexp.MustCompile(`^spiffe://[^/]+(/.*)?/meridian/member/[^/]+$`)
+
+// isMember goes by the organizational unit, or by a SPIFFE ID, as docs/operating.md says.
+func isMember(cert *x509.Certificate) bool {
+	return slices.Equal(cert.Subject.OrganizationalUnit, []string{"member"}) ||
+		(len(cert.URIs) == 1 && memberID.MatchString(cert.URIs[0].String()))
+}
+
 // onlyMembers keeps any other holder of one of the cluster's certificates from giving commands.
 func onlyMembers(given *tls.Config) *tls.Config {
 	config := given.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		subject := state.PeerCertificates[0].Subject
-		if !slices.Contains(subject.OrganizationalUnit, "member") {
-			return fmt.Errorf("%s is not a member: check Config.Coordinators", subject.CommonName)
+		if cert := state.PeerCertificates[0]; !isMember(cert) {
+			return fmt.Errorf("%s is not a member: check Config.Coordinators", cert.Subject)
 		}
 		if given.VerifyConnection != nil {
 			return given.VerifyConnection(state)

@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/statement"
 )
 
@@ -59,10 +60,9 @@ func unwrap(
 	if err != nil {
 		return nil, nil, err
 	}
-	role := signer.Subject.OrganizationalUnit
-	if len(role) != 1 || !slices.Contains(roles, role[0]) {
+	if of := holder.Of(signer); !slices.Contains(roles, of.Role) {
 		return nil, nil, fmt.Errorf("%q has the role %v, and not one of %v",
-			signer.Subject.CommonName, role, roles)
+			of.Name, []string{of.Role}, roles)
 	}
 	digest := statement.DigestOf(encoded)
 	if _, isKnown := goodCards.Get(digest); isKnown {

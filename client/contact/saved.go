@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/reread"
 )
 
@@ -69,7 +70,8 @@ func OpenFile(dir string, config *tls.Config, seeds []string) *File {
 	}
 }
 
-func newFile(dir string, config *tls.Config, seeds []string) (*File, error) {
+// OwnCertificate returns the one that config would show to a server.
+func OwnCertificate(config *tls.Config) (*tls.Certificate, error) {
 	own, err := ownCertificate(config, &tls.CertificateRequestInfo{
 		Version: tls.VersionTLS13,
 		SignatureSchemes: []tls.SignatureScheme{
@@ -79,6 +81,14 @@ func newFile(dir string, config *tls.Config, seeds []string) (*File, error) {
 	})
 	if err != nil || own == nil || len(own.Certificate) == 0 {
 		return nil, errors.Join(err, errors.New("the gateway has no certificate"))
+	}
+	return own, nil
+}
+
+func newFile(dir string, config *tls.Config, seeds []string) (*File, error) {
+	own, err := OwnCertificate(config)
+	if err != nil {
+		return nil, err
 	}
 	private, err := x509.MarshalPKCS8PrivateKey(own.PrivateKey)
 	if err != nil {
@@ -98,7 +108,7 @@ func newFile(dir string, config *tls.Config, seeds []string) (*File, error) {
 	}
 	// Gateways of other names or clusters may share the directory, and a renewal leaves no litter.
 	seeds = slices.Sorted(slices.Values(seeds))
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", leaf.RawSubject, seeds))
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", holder.Of(leaf), seeds))
 	f := &File{path: filepath.Join(dir, fmt.Sprintf("tickets-%x", name[:8])), leaf: leaf.Raw}
 	f.aead, err = cipher.NewGCMWithRandomNonce(block)
 	return f, err

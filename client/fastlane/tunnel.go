@@ -4,7 +4,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"slices"
+
+	"github.com/ledgerline/meridian/client/holder"
 )
 
 // FeatureProofs is offered by a frontend that can prove its answers (see package proof).
@@ -42,7 +43,7 @@ func MustProve(state *tls.ConnectionState) bool {
 		return false
 	}
 	certs := state.PeerCertificates
-	return len(certs) == 0 || !slices.Equal(certs[0].Subject.OrganizationalUnit, []string{"member"})
+	return len(certs) == 0 || holder.Of(certs[0]).Role != "member"
 }
 
 // stateOf returns nil for a connection without TLS.

@@ -5,8 +5,9 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"math/big"
-	"slices"
 	"strings"
+
+	"github.com/ledgerline/meridian/client/holder"
 )
 
 // IssuerTagBytes is how much of the digest of an issuer's name an entry has.
@@ -32,7 +33,7 @@ func EntriesOf(cert *x509.Certificate) []string {
 
 // IsMember says whether a certificate has the role member.
 func IsMember(cert *x509.Certificate) bool {
-	return slices.Equal(cert.Subject.OrganizationalUnit, []string{"member"})
+	return holder.Of(cert).Role == "member"
 }
 
 // entries are the ways in which a list can name a certificate.
@@ -43,7 +44,7 @@ func entriesOf(cert *x509.Certificate) entries {
 	return entries{
 		issued: serial + "@" + IssuerTag(cert.RawIssuer),
 		serial: serial,
-		holder: strings.Join(cert.Subject.OrganizationalUnit, ",") + "/" + cert.Subject.CommonName,
+		holder: holder.Of(cert).String(),
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/statement"
 )
 
@@ -46,8 +47,7 @@ func Endorsement(nonce, serial string, cluster uint64) []byte {
 
 // mayEndorse says whether one certificate's word is a second one for a member's.
 func mayEndorse(signer, member *x509.Certificate) bool {
-	role := signer.Subject.OrganizationalUnit
-	hasDisk := slices.Equal(role, []string{"member"}) || slices.Equal(role, []string{"store"})
+	hasDisk := IsMember(signer) || holder.Of(signer).Role == "store"
 	return hasDisk && entriesOf(signer).holder != entriesOf(member).holder
 }
 

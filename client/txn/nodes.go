@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/dial"
+	"github.com/ledgerline/meridian/client/holder"
 )
 
 const (
@@ -110,7 +111,7 @@ func throughRouter(router *client.Router, config *tls.Config) grpc.DialOption {
 		}
 		dial.EndIfUnacknowledged(conn, deadAfter)
 		state := conn.(interface{ ConnectionState() tls.ConnectionState }).ConnectionState()
-		return namedConn{conn, state.PeerCertificates[0].Subject.CommonName}, nil
+		return namedConn{conn, holder.Of(state.PeerCertificates[0]).Name}, nil
 	})
 }
 

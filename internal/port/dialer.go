@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -61,7 +62,7 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if d.IsRevoked != nil && d.IsRevoked(cert) {
 		conn.Close()
 		return nil, fmt.Errorf("a member says that the certificate of %s %w",
-			cert.Subject.CommonName, trust.ErrRevoked)
+			holder.Of(cert).Name, trust.ErrRevoked)
 	}
 	err = d.Identity.Track(conn, cert)
 	if err == nil {

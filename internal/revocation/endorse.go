@@ -105,7 +105,7 @@ func (e *endorsers) fetch(ctx context.Context, nonce string) []byte {
 	serial := trust.SerialOf(e.list.identity.Certificate())
 	values := url.Values{"nonce": {nonce}, "serial": {serial}}
 	want := revoked.Endorsement(nonce, serial, e.list.cluster())
-	self := trust.Caller{Role: trust.Member, Name: e.list.identity.Certificate().Subject.CommonName}
+	self := trust.Caller{Role: trust.Member, Name: e.list.identity.Self().Name}
 	return e.find(ctx, values.Encode(), func(signed []byte) bool {
 		text, signer, err := e.list.identity.Verify(signed)
 		isSecond := signer != self && signer.Is(trust.Member, trust.Store)

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/ledgerline/meridian/client/holder"
 )
 
 // Role is what a certificate entitles its holder to. It is written in the subject's organizational
@@ -91,11 +93,11 @@ func (o Owner) String() string {
 }
 
 func holderOf(cert *x509.Certificate) Caller {
-	units := cert.Subject.OrganizationalUnit
-	if cert.Subject.CommonName == "" || len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
-		return Caller{nobody, cert.Subject.CommonName}
+	of := holder.Of(cert)
+	if of.Name == "" || !slices.Contains(Roles, Role(of.Role)) {
+		return Caller{nobody, of.Name}
 	}
-	return Caller{Role(units[0]), cert.Subject.CommonName}
+	return Caller{Role(of.Role), of.Name}
 }
 
 // TLSOf returns the TLS connection that conn is or wraps, or nil if it is plaintext.

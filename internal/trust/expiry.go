@@ -3,10 +3,9 @@ package trust
 import (
 	"crypto/x509"
 	"time"
-)
 
-// maxNotice is the longest before a certificate's end that its renewal falls due.
-const maxNotice = 14 * 24 * time.Hour
+	"github.com/ledgerline/meridian/client/holder"
+)
 
 // Expiry says when a certificate stops being accepted.
 type Expiry struct {
@@ -24,26 +23,23 @@ type Renewal struct {
 	Authority string `json:"authority,omitempty"`
 }
 
-// dueAt leaves a quarter of a short lifetime, since issuers that renew by themselves commonly do so
-// while a half or a third is left.
-func dueAt(cert *x509.Certificate) time.Time {
-	return cert.NotAfter.Add(-min(cert.NotAfter.Sub(cert.NotBefore)/4, maxNotice))
-}
-
 // RenewalBefore is for an Expiry whose lifetime is not known, as from a member of release 0.2.0.
-func RenewalBefore(e Expiry) Renewal { return Renewal{e.At.Add(-maxNotice), e.Authority} }
+func RenewalBefore(e Expiry) Renewal {
+	return Renewal{e.At.Add(-holder.MaxNotice), e.Authority}
+}
 
 // ExpiryOf takes a certificate's verified chains. Each chain lasts as long as all its links do, and
 // one chain is enough.
 func ExpiryOf(chains [][]*x509.Certificate) (latest Expiry) {
 	for _, chain := range chains {
-		first := Expiry{At: chain[0].NotAfter, Renewal: Renewal{Due: dueAt(chain[0])}}
+		first := Expiry{At: chain[0].NotAfter}
+		first.Renewal.Due = holder.RenewalDue(chain[0])
 		for _, authority := range chain[1:] {
 			if !authority.NotAfter.After(first.At) {
 				first.At = authority.NotAfter
 				first.Authority = authority.Subject.String()
 			}
-			if due := dueAt(authority); !due.After(first.Renewal.Due) {
+			if due := holder.RenewalDue(authority); !due.After(first.Renewal.Due) {
 				first.Renewal = Renewal{due, authority.Subject.String()}
 			}
 		}

@@ -34,7 +34,7 @@ func TestFaultsInARoutersUseOfTheFeedAreCaught(t *testing.T) {
 			File: cache, Old: "entry.poll >= c.wholePoll", New: "false", Says: goesBack,
 		},
 		"any role may sign": {
-			File: source, Old: `[]string{"member"}`, New: "leaf.Subject.OrganizationalUnit",
+			File: source, Old: `of.Role != "member"`, New: `of.Role == ""`,
 			Says: "of a relay",
 		},
 		"any authority may sign": {

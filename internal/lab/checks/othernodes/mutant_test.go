@@ -30,7 +30,7 @@ func TestEachSafeguardOfTheKitIsMissedWhenRemoved(t *testing.T) {
 		{copies, "copy.go", "return !cs.isPaused(g), nil", "return true, nil", "does not pause"},
 		{"TestARangeThatCannot", "collect.go", "*isClear = err == nil",
 			"*isClear = err == nil || true", "clear is true"},
-		{"TestOnlyAMember", "join.go", `!slices.Contains(subject.OrganizationalUnit, "member")`,
+		{"TestOnlyAMember", "join.go", "!isMember(cert)",
 			"false", "relay gives <nil>"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
