@@ -46,10 +46,15 @@ func (n Node) Zone() string { return label.Folded(n.Labels)["zone"] }
 // IsInZone compares Zone with a name as an operator has typed it.
 func (n Node) IsInZone(name string) bool { return n.Zone() == label.Fold(name) }
 
+// MaxNamedRanges bounds ExplainedNode.SomeRanges.
+const MaxNamedRanges = 24
+
 // ExplainedNode is a node, with the reasons why replicas do or do not move to or from it.
 type ExplainedNode struct {
 	Node
 	Explanation
+	// SomeRanges have a replica on it, and are at most MaxNamedRanges.
+	SomeRanges []rangemap.RangeID `json:"some_ranges,omitempty"`
 	// WaitsFor are the nodes that have yet to verify its disk, and Unheard those it does not hear.
 	WaitsFor []uint64 `json:"waits_for,omitempty"`
 	Unheard  []uint64 `json:"unheard,omitempty"`

@@ -62,6 +62,10 @@ func explainNode(r *http.Request, leader *placement.Leader) (any, error) {
 			if n := v.Node(node.ID); n != nil { // These two must be of the same moment.
 				explained.Totals.Leaders = n.Totals.Leaders
 				explained.MayLeadMore = p.MayLeadMore(n.ID)
+				for i := range min(n.Totals.Replicas, admin.MaxNamedRanges) {
+					explained.SomeRanges = append(explained.SomeRanges, v.RangeOn(n, i).ID)
+				}
+				slices.Sort(explained.SomeRanges)
 			}
 			if evidence := leader.Evidence(node.ID); evidence.Serving != nil {
 				explained.WaitsFor = evidence.WaitsFor

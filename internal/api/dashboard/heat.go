@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -27,9 +28,20 @@ type Heat struct {
 	// Loads has each row's keys read and written a second, and FirstKeys has each row's first key.
 	Loads     []int64  `json:"loads"`
 	FirstKeys [][]byte `json:"first_keys"`
+	// Busiest has each row's busiest range. A row's first key is seldom in that one.
+	Busiest []BusyRange `json:"busiest"`
 	// UnknownRows have a range whose last reported load may be out of date. Loads leaves it out.
 	UnknownRows []int `json:"unknown_rows,omitempty"`
 }
+
+// BusyRange is zero for a row without load.
+type BusyRange struct {
+	ID       rangemap.RangeID `json:"id"`
+	Start    keytext.Key      `json:"start"`
+	KeysPerS int64            `json:"keys_per_s"`
+}
+
+func labelOf(key []byte) []byte { return bytes.Clone(key[:min(len(key), maxLabelBytes)]) }
 
 func (h *History) keepMeasuring(ctx context.Context) {
 	var due time.Duration
@@ -84,12 +96,16 @@ func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
 	err := h.Sweep(ctx, func(r *rangemap.Range, isServed bool) bool {
 		if len(heat.Loads) <= min(seen*rows/ranges, rows-1) {
 			heat.Loads = append(heat.Loads, 0)
-			heat.FirstKeys = append(heat.FirstKeys,
-				bytes.Clone(r.Start[:min(len(r.Start), maxLabelBytes)]))
+			heat.FirstKeys = append(heat.FirstKeys, labelOf(r.Start))
+			heat.Busiest = append(heat.Busiest, BusyRange{})
 		}
 		// A range that nobody serves sends no report, so the map keeps its last load.
 		if row := len(heat.Loads) - 1; isServed && r.Fresh {
-			heat.Loads[row] += r.Load.ReadKeys + r.Load.WriteKeys
+			load := r.Load.ReadKeys + r.Load.WriteKeys
+			heat.Loads[row] += load
+			if load > heat.Busiest[row].KeysPerS {
+				heat.Busiest[row] = BusyRange{r.ID, labelOf(r.Start), load}
+			}
 		} else if n := len(heat.UnknownRows); n == 0 || heat.UnknownRows[n-1] != row {
 			heat.UnknownRows = append(heat.UnknownRows, row)
 		}

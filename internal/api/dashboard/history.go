@@ -93,6 +93,8 @@ type Excerpt struct {
 	Moments   []Moment `json:"moments"`
 	Heat      []Column `json:"heat"`
 	FirstKeys [][]byte `json:"-"`
+	// Busiest is of the last Column.
+	Busiest []BusyRange `json:"busiest"`
 }
 
 // After returns what was recorded after a time, in seconds since boot.
@@ -104,6 +106,7 @@ func (h *History) After(at float64) Excerpt {
 		Moments:   after(h.moments, at),
 		Heat:      after(h.columns, at),
 		FirstKeys: h.heat.FirstKeys,
+		Busiest:   h.heat.Busiest,
 	}
 }
 

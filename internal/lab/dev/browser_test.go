@@ -198,3 +198,47 @@ func TestANewcomerIsToldWhatIsNotKnownInAnOutage(t *testing.T) {
 	press("revive member a")
 	await(laneOfA, "unknown,")
 }
+
+func TestANewcomerFindsGatewaysAndRangesByClicking(t *testing.T) {
+	addr := startDev(t)
+	tab := openBrowser(t)
+	await := func(script, part string) { t.Helper(); awaitIn(t, tab, script, part) }
+	click := func(selector string) {
+		t.Helper()
+		await(fmt.Sprintf(`document.querySelector(%q).click() ?? "clicked"`, selector), "clicked")
+	}
+	press := func(label string) {
+		t.Helper()
+		click(fmt.Sprintf(`[aria-label="%s"]:not([hidden])`, label))
+	}
+	labtest.Await(t, func() error { return chromedp.Do(tab, chromedp.Navigate("http://"+addr)) })
+	await("fleet.textContent", "The typical p99 wait is")
+	await("slowest.textContent", "@")
+
+	click("#busiest a")
+	await(`/^range\d+from.*keys\/s[1-9]/.test(found.textContent)`, "true")
+
+	click(".node")
+	await("node.textContent", "Its ranges")
+	press("kill node 1")
+	await("node.textContent", "Its repair is done")
+	await("warnings.textContent", "nothing waits for repair")
+	await(`(link => (link.click(), found.textContent.includes(link.textContent.slice(6) + "from")))
+		(document.querySelector("#decisions li:last-child a"))`, "true")
+
+	labtest.Must(t, chromedp.Do(tab, chromedp.SendKeys("#search input", "k00000042/x&y\r")))
+	await("found.textContent", "k00000042")
+	press("kill member a")
+	await("moved.textContent", "because member a stopped")
+	await("search.elements.key.value", "k00000042/x&y")
+	await("found.textContent", "k00000042")
+
+	// A phone opens the page while no member leads.
+	other, err := evaluate(tab, `served.textContent.includes("member b") ? "c" : "b"`)
+	labtest.Must(t, err)
+	press("kill member " + other)
+	labtest.Must(t, chromedp.Do(tab, chromedp.EmulateViewport(360, 740), chromedp.Reload()))
+	await("unled.hidden || unled.textContent", "Only the leader knows")
+	await("warned.textContent", "no answer from")
+	await("warned.scrollWidth <= warned.clientWidth", "true")
+}

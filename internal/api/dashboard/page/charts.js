@@ -1,6 +1,7 @@
 // The time-series charts. They share one time window and one cursor.
 
-import { byID, millis, short, whole } from "./dom.js";
+import { byID, keep, millis, short, whole } from "./dom.js";
+import { fragmentOfRange, rangeLink } from "./rangelink.js";
 import { colour, heatColour } from "./theme.js";
 
 const font = "11px Inter, system-ui, sans-serif";
@@ -88,7 +89,20 @@ function hatchNulls({ ctx, bbox, data: [times, values], valToPos }) {
 }
 
 const hooks = { draw: [hatchNulls] };
-const rate = chart("rate", { hooks, format: short, lines: [{ tone: "accent", filled: true }] });
+
+// All that has waited through a stall is answered at once. That peak must not flatten the chart, so
+// the scale ends at twice what nine in ten of the busy seconds stay below.
+function scaleOfRate({ data: [, rates] }, least, most) {
+  const busy = rates.filter(Boolean).sort((a, b) => a - b);
+  return [0, 1.15 * Math.min(most || 1, 2 * (busy[Math.floor(0.9 * (busy.length - 1))] ?? 1))];
+}
+
+const rate = chart("rate", {
+  hooks,
+  format: short,
+  y: { range: scaleOfRate },
+  lines: [{ tone: "accent", filled: true }],
+});
 const wait = chart("wait", { hooks, format: millis, lines: [{ tone: "second", filled: true }] });
 const backlog = chart("backlog", {
   hooks,
@@ -108,6 +122,8 @@ const backlog = chart("backlog", {
 // keys at the top. A column without loads begins a time in which none are known.
 let columns = [];
 let firstKeys = [];
+// busiest has the busiest range of each row of the last column.
+let busiest = [];
 const keyAt = fraction =>
   firstKeys[Math.min(firstKeys.length - 1, Math.floor(fraction * firstKeys.length))] || "(start)";
 
@@ -136,14 +152,21 @@ function drawHeat({ ctx, bbox, valToPos }) {
   ctx.restore();
 }
 
+const busiestUnder = ({ cursor, over }) =>
+  busiest[Math.floor((cursor.top / over.clientHeight) * busiest.length)];
+
 function describeCellUnderCursor(plot) {
   const fraction = plot.cursor.top / plot.over.clientHeight;
   const { loads, unknown_rows } =
     columns.findLast(({ at }) => at <= plot.posToVal(plot.cursor.left, "x")) ?? {};
   const row = Math.floor(fraction * loads?.length);
   const isKnown = loads?.[row] !== undefined && !unknown_rows?.includes(row);
+  const range = busiestUnder(plot);
+  const where = range?.id
+    ? `around ${range.start || "(start)"}, in range ${range.id}`
+    : `from ${keyAt(fraction)}`;
   byID("spot").textContent = plot.over.matches(":hover")
-    ? `from ${keyAt(fraction)}: ${isKnown ? `${whole(loads[row])} keys/s` : "unknown"}`
+    ? `${where}: ${isKnown ? `${whole(loads[row])} keys/s` : "unknown"}`
     : "";
 }
 
@@ -155,6 +178,20 @@ const heat = chart("heat", {
   hooks: { draw: [drawHeat], setCursor: [describeCellUnderCursor] },
 });
 
+heat.over.onclick = () => {
+  const id = busiestUnder(heat)?.id;
+  if (id) location.assign(fragmentOfRange(id));
+};
+
+function drawBusiest() {
+  const top = busiest.filter(range => range.id).sort((a, b) => b.keys_per_s - a.keys_per_s);
+  const build = ({ id }) => {
+    const link = rangeLink(id);
+    return [link, range => (link.textContent = `range ${id} (${short(range.keys_per_s)} keys/s)`)];
+  };
+  keep(byID("busiest"), top.slice(0, 5), range => range.id, build);
+}
+
 export function drawCharts(history) {
   const times = history.moments.map(moment => moment.at);
   const series = (...names) => [
@@ -163,12 +200,17 @@ export function drawCharts(history) {
   ];
   shown.to = times.at(-1) ?? Date.now() / 1000;
   shown.from = Math.min(times[0] ?? shown.to, shown.to - 60);
-  rate.setData(series("timestamps_per_s"));
+  // The second in which a stall ends counts the requests of the whole stall.
+  const rateOf = ({ timestamps_per_s, quiet_ms }) =>
+    timestamps_per_s > 0 && quiet_ms >= 2000 ? null : (timestamps_per_s ?? null);
+  rate.setData([times, history.moments.map(rateOf)]);
   wait.setData(series("slowest_ms"));
   backlog.setData(series("to_repair", "moves"));
   const blanks = history.moments.filter(moment => moment.isBlank);
   columns = [...history.heat, ...blanks].sort((a, b) => a.at - b.at);
   firstKeys = history.first_keys ?? [];
+  busiest = history.busiest ?? [];
+  drawBusiest();
   heat.setData([times, times.map(() => null)]);
   // The scale never changes, so uPlot would not otherwise redraw the labels of the keys.
   heat.redraw(false, true);

@@ -36,7 +36,9 @@ export function facts(pairs) {
 }
 
 export async function fetchJSON(url, options) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(4000), ...options });
+  const response = await fetch(url, { signal: AbortSignal.timeout(4000), ...options }).catch(() => {
+    throw new Error("the member that serves this page does not answer");
+  });
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;

@@ -1,9 +1,11 @@
 // The page polls the member that served it once a second. When that member stops answering, the
 // page loads itself again from another.
 
+import { choices, choose, fragmentWith } from "./address.js";
 import { pollDev } from "./buttons.js";
 import { drawCharts } from "./charts.js";
 import { byID, fetchJSON } from "./dom.js";
+import { drawGateways } from "./gateways.js";
 import { clearLinks, drawLinks } from "./links.js";
 import { drawMembers } from "./members.js";
 import { drawPlanning } from "./planning.js";
@@ -66,21 +68,40 @@ async function moveToAnotherMember() {
       return origin;
     }),
   );
-  location.replace(`${origin}/${location.hash}`);
+  location.replace(`${origin}/${fragmentWith({ from: history.status.name })}`);
 }
 
 async function pollOverview() {
   const overview = await fetchJSON("api/overview");
   drawVerdict(overview, history, scene);
   drawLinks(overview);
+  drawGateways(overview.gateways);
 }
 
 async function pollScene() {
   scene = await fetchJSON("api/scene");
   main.classList.remove("no-leader");
+  byID("unled").hidden = true;
   main.classList.toggle("no-storage", scene.nodes.length === 0);
   drawRacks(scene.nodes);
   drawPlanning(scene, history.moments);
+}
+
+function drawNoScene(failure) {
+  main.classList.add("no-leader");
+  main.classList.toggle("no-storage", !scene?.nodes.length);
+  byID("unled").hidden = false;
+  byID("unled").textContent =
+    `Only the leader knows the storage nodes, and it gave no answer: ${failure.message}. ` +
+    (scene?.nodes.length ? "The cards below show what it said last." : "");
+}
+
+function noteMove() {
+  const from = choices().get("from");
+  if (from === null) return;
+  byID("moved").hidden = false;
+  byID("moved").textContent = `This page has moved here, because member ${from} stopped answering.`;
+  choose({ from: undefined });
 }
 
 // A member records nothing while it is dead or frozen. withGaps begins each such time with a blank
@@ -111,13 +132,15 @@ async function repeat(poll, onFailure = () => {}) {
 }
 
 addEventListener("themed", draw);
+noteMove();
 await pollHistory().catch(() => {});
 await pollDev(history.dev).catch(() => {});
 repeat(pollHistory, moveToAnotherMember);
 repeat(() => pollDev(history.dev));
-repeat(pollScene, () => main.classList.add("no-leader"));
+repeat(pollScene, drawNoScene);
 repeat(pollSearch);
 repeat(pollOverview, () => {
   clearLinks();
+  drawGateways();
   if (!main.classList.contains("stale")) drawNoVerdict();
 });

@@ -1,6 +1,7 @@
 // Repair progress, and the planner's decisions with its reasons.
 
-import { byID, bytes, make, plural, span, whole } from "./dom.js";
+import { byID, bytes, keep, make, plural, span, whole } from "./dom.js";
+import { rangeLink } from "./rangelink.js";
 import { sentence } from "./verdict.js";
 
 function headline(progress, unreported) {
@@ -20,6 +21,15 @@ function describeCopies(progress, why) {
   return `${whole(progress.copies)} copying at ${bytes(progress.bytes_per_s)}/s${left}.`;
 }
 
+function decisionItem({ range, what, reason }) {
+  const age = make("span.quiet");
+  const heading = make("span", rangeLink(range, `Range ${range}`), `: ${what}`);
+  return [
+    make("li", heading, age, make("span.quiet", sentence(reason.text))),
+    ({ age_ns }) => (age.textContent = `${span(age_ns / 1e9)} ago`),
+  ];
+}
+
 export function drawPlanning({ progress, unreported, why, decisions }, moments) {
   byID("repair").textContent = headline(progress, unreported);
   byID("copying").textContent = describeCopies(progress, why);
@@ -35,14 +45,6 @@ export function drawPlanning({ progress, unreported, why, decisions }, moments) 
     1 - (progress.degraded + progress.no_majority + unreported) / worst,
   );
   byID("decisions").className = "known";
-  byID("decisions").replaceChildren(
-    ...decisions.map(({ range, what, reason, age_ns }) =>
-      make(
-        "li",
-        make("span", `Range ${range}: ${what}`),
-        make("span.quiet", `${span(age_ns / 1e9)} ago`),
-        make("span.quiet", sentence(reason.text)),
-      ),
-    ),
-  );
+  const keyOf = ({ range, what, began_ns }) => `${range} ${what} ${began_ns}`;
+  keep(byID("decisions"), decisions, keyOf, decisionItem);
 }

@@ -1,7 +1,8 @@
 // The map of zones, racks and storage nodes.
 
 import { buttonsFor } from "./buttons.js";
-import { byID, bytes, facts, keep, make, percent, plural, short, whole } from "./dom.js";
+import { byID, bytes, facts, fetchJSON, keep, make, percent, plural, short, whole } from "./dom.js";
+import { rangeLink } from "./rangelink.js";
 import { heatColour } from "./theme.js";
 
 // With more nodes than this, tiles have no text. Clicking one shows its details below the map.
@@ -10,7 +11,9 @@ const mostLabelled = 18;
 let nodes = [];
 // zones are those of the latest verdict.
 let zones = [];
-let chosen = new Set();
+// chosen is the node whose details are shown, and marked are those of the range that was found.
+let chosen;
+let marked = [];
 
 const fullness = node => node.used_bytes / Math.max(1, node.capacity_bytes);
 
@@ -19,8 +22,8 @@ function toneOf(node) {
   return node.trouble ? "warn" : "";
 }
 
-export function choose(ids) {
-  chosen = new Set(ids);
+export function markNodes(ids) {
+  marked = ids;
   drawRacks(nodes);
 }
 
@@ -30,12 +33,16 @@ function nodeTile({ id }) {
   const state = make("span.quiet.state");
   const tile = make("div", make("b", `node ${id}`), size, state, buttons);
   tile.tabIndex = 0;
-  tile.onclick = () => choose(chosen.size === 1 && chosen.has(id) ? [] : [id]);
+  tile.onclick = () => {
+    chosen = chosen === id ? undefined : id;
+    drawRacks(nodes);
+  };
   tile.onkeydown = event => event.key === "Enter" && event.target === tile && tile.click();
   return [
     tile,
     node => {
-      tile.className = `node ${toneOf(node)} ${chosen.has(id) ? "chosen" : ""}`;
+      const isChosen = chosen === id || marked.includes(id);
+      tile.className = `node ${toneOf(node)} ${isChosen ? "chosen" : ""}`;
       const activity = node.trouble ?? `${short(node.keys_per_s)} keys/s`;
       tile.title = `node ${id}: ${percent(fullness(node))} full, ${activity}`;
       tile.style.setProperty("--full", percent(fullness(node)));
@@ -113,7 +120,24 @@ export function setZones(latest = []) {
 
 const [chosenButtons, setChosenTargets] = buttonsFor("the chosen node");
 const chosenFacts = make("dl");
-byID("node").append(chosenFacts, chosenButtons);
+const chosenWhy = make("p.quiet");
+const chosenRanges = make("p.links");
+byID("node").append(chosenFacts, chosenButtons, chosenWhy, chosenRanges);
+
+function introduceRanges({ silent, replicas }, named) {
+  if (replicas === 0) {
+    return silent ? "Its repair is done: no range has a replica on it." : "It holds no range.";
+  }
+  const which = silent ? "Ranges that are short of its replica" : "Its ranges";
+  return named < replicas ? `${which}, ${named} of ${whole(replicas)}:` : `${which}:`;
+}
+
+async function drawRangesOf(node) {
+  const { some_ranges = [] } = await fetchJSON(`api/nodes/${node.id}`).catch(() => ({}));
+  if (chosen !== node.id) return;
+  chosenWhy.textContent = introduceRanges(node, some_ranges.length);
+  keep(chosenRanges, some_ranges, String, id => [rangeLink(id), () => {}]);
+}
 
 function drawChosen(node) {
   byID("node").hidden = !node;
@@ -130,6 +154,7 @@ function drawChosen(node) {
     }),
   );
   setChosenTargets([node.addr]);
+  drawRangesOf(node);
 }
 
 export function drawRacks(latest) {
@@ -144,7 +169,7 @@ export function drawRacks(latest) {
     nodes.length > 400 ? "9px" : nodes.length > 80 ? "14px" : "26px",
   );
   keep(byID("racks"), groupedBy("zone", nodes), ([name]) => name, zoneBox);
-  drawChosen(chosen.size === 1 && nodes.find(node => chosen.has(node.id)));
+  drawChosen(nodes.find(node => node.id === chosen));
 }
 
 addEventListener("themed", () => drawRacks(nodes));

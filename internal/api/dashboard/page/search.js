@@ -1,14 +1,13 @@
-// Finds the range that holds a key, says why it is where it is, and marks its nodes on the map.
+// Finds a range by a key or by its number, says why it is where it is, and marks its nodes.
 
+import { choices, choose } from "./address.js";
 import { byID, bytes, facts, fetchJSON, make, short } from "./dom.js";
-import { choose } from "./racks.js";
+import { markNodes } from "./racks.js";
 import { sentence } from "./verdict.js";
 
 const box = byID("search").elements.key;
 
-// sought is the key whose range is shown, or undefined.
-let sought;
-let chosen = "";
+const sought = () => ({ key: choices().get("key"), id: choices().get("range") });
 
 // show leaves alone what has not changed, so that a selection outlasts the next poll.
 function show(parts, nodes = []) {
@@ -16,8 +15,7 @@ function show(parts, nodes = []) {
   found.hidden = parts.length === 0;
   if (found.textContent !== parts.map(part => part.textContent).join(""))
     found.replaceChildren(...parts);
-  if (chosen !== String(nodes)) choose(nodes);
-  chosen = String(nodes);
+  markNodes(nodes);
 }
 
 function roleOf(range, replica) {
@@ -36,18 +34,20 @@ function describe(range, replica) {
   return [`node ${replica.node}${rack ? ` in ${rack}` : ""}`, roleOf(range, replica)];
 }
 
-async function find(key) {
-  const [{ id }] = await fetchJSON(`api/ranges?limit=1&key=${encodeURIComponent(key)}`).then(
-    found =>
-      found.length ? found : Promise.reject(new Error("no range is known to hold that key")),
-  );
-  const range = await fetchJSON(`api/ranges/${id}`);
+async function idOf(key) {
+  const [found] = await fetchJSON(`api/ranges?limit=1&key=${encodeURIComponent(key)}`);
+  if (!found) throw new Error("no range is known to hold that key");
+  return found.id;
+}
+
+async function find({ key, id }) {
+  const range = await fetchJSON(`api/ranges/${encodeURIComponent(id ?? (await idOf(key)))}`);
   return [
     [
       make(
         "dl",
         ...facts({
-          range: String(id),
+          range: String(range.id),
           from: make("code", range.start || "(start)"),
           "up to": make("code", range.end || "(end)"),
           availability: range.availability,
@@ -65,24 +65,27 @@ async function find(key) {
   ];
 }
 
-// pollSearch looks the key up again, so that an old answer does not stay on the page.
+// pollSearch looks the range up again, so that an old answer does not stay on the page.
 export async function pollSearch() {
-  const key = sought;
-  if (key === undefined) return;
-  const answer = await find(key).catch(failure => [
-    [make("p", `Nothing is known of that key now: ${failure.message}.`)],
+  const asked = sought();
+  if (asked.key === null && asked.id === null) return show([]);
+  const what = asked.id === null ? "that key" : `range ${asked.id}`;
+  const answer = await find(asked).catch(failure => [
+    [make("p", `Nothing is known of ${what} now: ${failure.message}.`)],
   ]);
-  if (key === sought) show(...answer);
+  if (JSON.stringify(asked) === JSON.stringify(sought())) show(...answer);
+}
+
+async function followAddress() {
+  box.value = sought().key ?? "";
+  await pollSearch();
+  byID("found").scrollIntoView({ block: "nearest" });
 }
 
 byID("search").onsubmit = event => {
   event.preventDefault();
-  sought = box.value;
-  chosen = "";
-  pollSearch();
+  choose({ key: box.value, range: undefined });
 };
-box.oninput = () => {
-  if (box.value) return;
-  sought = undefined;
-  show([]);
-};
+box.oninput = () => box.value || choose({ key: undefined, range: undefined });
+box.value = sought().key ?? "";
+addEventListener("hashchange", followAddress);

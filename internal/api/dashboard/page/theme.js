@@ -1,6 +1,6 @@
-// The theme follows the system until it is switched. The choice is kept in the URL's fragment.
-// Local storage would not do: it belongs to one origin, and the page may move to another member.
+// The theme follows the system until it is switched.
 
+import { choices, choose } from "./address.js";
 import { byID } from "./dom.js";
 
 const systemDark = matchMedia("(prefers-color-scheme: dark)");
@@ -15,7 +15,8 @@ export const colour = name =>
 export const heatColour = heat => ramp[Math.round(Math.min(1, heat) * (ramp.length - 1))];
 
 function apply() {
-  root.dataset.theme = location.hash.slice(1) || (systemDark.matches ? "dark" : "light");
+  const isDark = choices().has("dark") || (!choices().has("light") && systemDark.matches);
+  root.dataset.theme = isDark ? "dark" : "light";
   for (const name in palette) delete palette[name];
   // Let the browser interpolate the heat scale: draw it as a gradient, and read the pixels back.
   const canvas = new OffscreenCanvas(64, 1).getContext("2d");
@@ -28,7 +29,10 @@ function apply() {
   dispatchEvent(new Event("themed"));
 }
 
-byID("theme").onclick = () => location.replace(root.dataset.theme === "dark" ? "#light" : "#dark");
+byID("theme").onclick = () =>
+  choose(
+    root.dataset.theme === "dark" ? { dark: undefined, light: "" } : { light: undefined, dark: "" },
+  );
 addEventListener("hashchange", apply);
 systemDark.addEventListener("change", apply);
 apply();
