@@ -41,7 +41,10 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/cilium/ebpf v0.22.0
+require (
+	github.com/cilium/ebpf v0.22.0
+	github.com/xhit/go-str2duration/v2 v2.1.0
+)
 
 require (
 	github.com/BurntSushi/toml v1.6.0 // indirect

@@ -25,10 +25,11 @@ func WithName(name string) Option { return func(o *options) { o.name = name } }
 // selfReporter gathers a client's next self-report. The Client's lock guards all but calls.
 type selfReporter struct {
 	// report is the last one, whose texts and ID never change.
-	report     fastlane.SelfReport
-	reportedAt time.Duration
-	waits      waitCounts
-	calls      lostCalls
+	report      fastlane.SelfReport
+	reportedAt  time.Duration
+	waits       waitCounts
+	calls       lostCalls
+	certificate ownCertificate
 }
 
 // introduce sets what the client says of itself in every report.
@@ -84,6 +85,7 @@ func (c *Client) appendReport(body []byte, to *fastlane.Link) []byte {
 		return body
 	}
 	now := c.now()
+	c.reporter.report.CertificateEnds = c.reporter.certificate.dueEnd(c.tls)
 	return c.reporter.next(now, c.gateway.LongestWait(now)).Append(body)
 }
 

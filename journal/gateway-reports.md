@@ -23,8 +23,12 @@ and without them. The options for gathering were weighed on paper, and only one 
 | Add them to the frontends' reports on links | Those reach the leader by any path. | They have 4 KB, and are sent several times a second. A list of 10,000 would need a second path. |
 | Send every report on to the leader | The leader could answer at once. | It is steady work for the busiest member, and a new leader starts with nothing. |
 
-For `status`, a frontend gives only gateways that name a failing node. It knows when it last heard of
-one, so usually it does not walk its sessions.
+For `status` and the dashboard, a frontend walks its sessions once, and gives their number, the median of their
+p99s, its five slowest, and examples of those in trouble. A slow gateway gets a note and no warning, since one
+report after a stall would otherwise change the verdict.
+
+The end of a gateway's certificate is in its report too. A server could read it in the handshake, and so cover PD's clients.
+But a gateway with tickets shakes hands only every few hours, so the warning would outlast the renewal by as long.
 
 ## What a report has of the waits
 

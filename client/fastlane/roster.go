@@ -24,6 +24,8 @@ const (
 
 // These mark a relay that needs an operator, although it serves. Gateways can ignore them.
 const (
+	// IsThrottled means that a CPU quota has lately stopped it for parts of each second.
+	IsThrottled Flags = 1 << 4
 	// IsLogFailing means that its log is full, or is not being read.
 	IsLogFailing Flags = 1 << 5
 	// IsCertificateRefused means that it keeps its previous certificate, despite new files.

@@ -36,6 +36,8 @@ type SelfReport struct {
 	Requests uint32
 	// These are of the same requests. LongestWait also counts one that still waits.
 	MedianWait, P99Wait, LongestWait time.Duration
+	// CertificateEnds is zero unless the renewal of the gateway's certificate is overdue.
+	CertificateEnds time.Time
 	// Failing are the storage nodes that have answered none of the gateway's latest calls.
 	Failing []FailingNode
 }
@@ -65,11 +67,14 @@ const (
 	tagRate
 	tagWaits
 	tagFailingNode
+	tagCertificate
 )
 
 // leastSizes has the size in bytes of each value that is made of numbers. A later release may add
 // to a value's end.
-var leastSizes = [256]uint8{tagID: 8, tagRate: 8, tagWaits: 12, tagFailingNode: 20}
+var leastSizes = [256]uint8{
+	tagID: 8, tagRate: 8, tagWaits: 12, tagFailingNode: 20, tagCertificate: 4,
+}
 
 // IsPrintable says whether text may stand in a self-report: it can neither begin a new line of an
 // operator's screen, nor hold commands for the terminal.
@@ -89,6 +94,9 @@ func (r *SelfReport) Append(b []byte) []byte {
 	b = appendDuration(beginField(b, tagWaits), r.MedianWait, time.Microsecond)
 	b = appendDuration(b, r.P99Wait, time.Microsecond)
 	b = appendDuration(b, r.LongestWait, time.Microsecond)
+	if !r.CertificateEnds.IsZero() {
+		b = le.AppendUint32(beginField(b, tagCertificate), uint32(r.CertificateEnds.Unix()))
+	}
 	for _, failing := range r.Failing {
 		b = le.AppendUint64(beginField(b, tagFailingNode), failing.Node)
 		b = appendDuration(b, failing.For, time.Millisecond)
@@ -154,6 +162,8 @@ func (r *SelfReport) takeField(tag byte, value []byte, last *SelfReport) (ok boo
 		r.MedianWait = readDuration(value, time.Microsecond)
 		r.P99Wait = readDuration(value[4:], time.Microsecond)
 		r.LongestWait = readDuration(value[8:], time.Microsecond)
+	case tagCertificate:
+		r.CertificateEnds = time.Unix(int64(le.Uint32(value)), 0).UTC()
 	case tagFailingNode:
 		r.Failing = append(r.Failing, FailingNode{
 			Node:  le.Uint64(value),

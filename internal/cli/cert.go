@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -159,6 +160,9 @@ func (c certShowCmd) Run() error {
 	id, err := trust.Load(c.Dir)
 	if err != nil {
 		return cmdline.BadInput(err)
+	}
+	if err := id.UnreadableAuthorities(); err != nil {
+		fmt.Fprintf(os.Stderr, "warning: %v\n", err)
 	}
 	cert := id.Certificate()
 	hosts := hostsOf(cert)

@@ -52,6 +52,16 @@ func (c gatewayListCmd) Run(ctx context.Context) error {
 	return present(c.operatorFlags, fleet, printGateways)
 }
 
+func printGatewaySummary(s gateways.Summary) {
+	if len(s.Slowest) == 0 {
+		return
+	}
+	slowest := s.Slowest[0]
+	fmt.Printf("\nThe typical p99 wait of %s is %s, and the highest is %s, at %q.\n",
+		words.Count(s.Count, "gateway"), waitCell(s.TypicalP99Millis),
+		waitCell(slowest.P99WaitMillis), slowest.Name)
+}
+
 func printGateways(fleet gateways.Fleet) {
 	t := newTable("GATEWAY", "SOURCE", "ZONE", "VERSION", "FRONTEND", "REQUESTS/S",
 		"MEDIAN", "P99", "LONGEST", "FAILING NODES")

@@ -103,6 +103,8 @@ func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 
 	s.shows("rule set wide --replicas 5 --start k00000004/a --end k00000004/b --leader rack=r2",
 		`wide +\[k00000004/a, k00000004/b\) +5`)
+	s.shows("settings set rack_wait=7d target.bytes_per_s=70MB/s", "168h(.|\n)*70MB")
+	s.shows("gc set --max-hold 1.5d", "36h")
 	s.shows("settings set repair_wait=2m cluster.bytes_per_s=1GiB", "1073741824")
 	s.shows("range list --key k00000004/a --limit 1",
 		`\[k00000004/a, k00000004/b\) .*B +[25] +\d(,\d){4} `)

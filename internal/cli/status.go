@@ -58,6 +58,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	if err := c.api.Get(ctx, "/api/overview", &o); err != nil {
 		return err
 	}
+	c.noteOwnCertificate(&o)
 	switch err := present(c.operatorFlags, o, printOverview); {
 	case err != nil:
 		return err
@@ -70,6 +71,18 @@ func (c statusCmd) Run(ctx context.Context) error {
 			cmdline.ExitWarnings)
 	}
 	return nil
+}
+
+// noteOwnCertificate is for the one certificate that no server watches.
+func (c statusCmd) noteOwnCertificate(o *health.Overview) {
+	id, _ := c.Identity() // It has been loaded once, and is nil without TLS.
+	if expiry := id.Expiry(); id != nil && time.Now().After(expiry.Renewal.Due) {
+		o.Notes = append(o.Notes, fmt.Sprintf("Your own certificate ends soon, at %s. Run "+
+			"`meridian cert issue` into its directory.", expiry.At.Format(time.RFC3339)))
+	}
+	if err := id.UnreadableAuthorities(); err != nil {
+		o.Notes = append(o.Notes, fmt.Sprintf("For this command, %v.", err))
+	}
 }
 
 func printOverview(o health.Overview) {
@@ -97,6 +110,7 @@ func printOverview(o health.Overview) {
 		fmt.Println()
 		printFrontends(o)
 	}
+	printGatewaySummary(o.Gateways)
 	if len(o.Zones) > 0 && o.Census != nil {
 		fmt.Println()
 		printZones(o.Zones)

@@ -94,6 +94,7 @@ func (h Heartbeat) NodeStats() rangemap.NodeStats {
 		DetectsDownReplicas: h.DetectsDownReplicas,
 		LogFailing:          h.Ailments&protocol.LogFailing != 0,
 		CertificateRefused:  h.Ailments&protocol.CertificateRefused != 0,
+		Throttled:           h.Ailments&protocol.Throttled != 0,
 	}
 }
 

@@ -2,6 +2,7 @@ package program
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -11,11 +12,16 @@ import (
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
-// WatchAilments looks at the process's log and its certificate files each second, until ctx ends.
-// It returns a function that gives the latest finding and never waits, since a heartbeat must not
-// be held up by a disk that hangs.
+// WatchAilments looks at the process's log, certificate files and CPU quota each second, until ctx
+// ends. It returns a function that gives the latest finding and never waits, since a heartbeat must
+// not be held up by a disk that hangs.
 func WatchAilments(ctx context.Context, id *trust.Identity) func() protocol.Ailments {
 	var latest atomic.Uint32
+	var throttling machine.Throttling
+	go throttling.Watch(ctx)
+	if err := id.UnreadableAuthorities(); err != nil {
+		slog.Warn("an authority is not trusted", "err", err)
+	}
 	go func() {
 		for machine.Sleep(ctx, time.Second) {
 			var found protocol.Ailments
@@ -24,6 +30,9 @@ func WatchAilments(ctx context.Context, id *trust.Identity) func() protocol.Ailm
 			}
 			if id.Refusal() != nil {
 				found |= protocol.CertificateRefused
+			}
+			if throttling.IsOn() {
+				found |= protocol.Throttled
 			}
 			latest.Store(uint32(found))
 		}

@@ -106,6 +106,7 @@ func (p Program) parser(bindings ...kong.Option) *kong.Kong {
 	help := kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}
 	versionLine := fmt.Sprintf("%s %s (commit %s)", p.Name, version.Release, version.Commit())
 	return kong.Must(p.Root, append(slices.Concat(bindings, p.Options),
+		cmdline.Durations,
 		kong.Name(p.Name),
 		kong.Description(p.Description),
 		kong.ConfigureHelp(help),

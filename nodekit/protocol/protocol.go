@@ -178,6 +178,8 @@ const (
 	LogFailing Ailments = 1 << iota
 	// CertificateRefused means that it keeps its previous certificate, despite new files.
 	CertificateRefused
+	// Throttled means that a CPU quota has lately stopped it for parts of each second.
+	Throttled
 )
 
 // NoTimestamp is below every timestamp that an oracle gives.

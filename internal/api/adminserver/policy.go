@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/xhit/go-str2duration/v2"
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
@@ -168,10 +169,10 @@ func (w endlessWait) set(name, text string) error {
 		*w.time = 0
 		return nil
 	}
-	parsed, err := time.ParseDuration(text)
+	parsed, err := str2duration.ParseDuration(text)
 	if err != nil || parsed == 0 {
 		return httpjson.Errorf(http.StatusBadRequest,
-			"%s cannot be %q: give a time such as 90m or 24h, or forever", name, text)
+			"%s cannot be %q: give a time such as 90m or 7d, or forever", name, text)
 	}
 	*w.time = parsed
 	return nil
@@ -238,7 +239,7 @@ var doubtfulSizes = []struct {
 func (k settingField) set(text string) error {
 	switch value := k.value.(type) {
 	case *time.Duration:
-		parsed, err := time.ParseDuration(text)
+		parsed, err := str2duration.ParseDuration(text)
 		if err != nil {
 			return httpjson.Errorf(http.StatusBadRequest,
 				"%s cannot be %q: give a time such as 90s or 5m", k.name, text)
@@ -253,6 +254,9 @@ func (k settingField) set(text string) error {
 		}
 		*value = text == "true"
 	case *int64:
+		if strings.HasSuffix(k.name, "_per_s") {
+			text = strings.TrimSuffix(strings.TrimSpace(text), "/s")
+		}
 		for _, doubt := range doubtfulSizes {
 			if doubt.form.MatchString(strings.TrimSpace(text)) {
 				return httpjson.Errorf(http.StatusBadRequest,

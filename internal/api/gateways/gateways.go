@@ -18,14 +18,8 @@ const (
 	// Path is where a member serves a Fleet.
 	Path = "/api/gateways"
 	// LocalPath is where a member or a relay serves its own gateways to members. With the parameter
-	// "failing", it serves only some of those that name a failing node.
+	// "brief", it serves only what a Summary needs.
 	LocalPath = "/api/gateways/local"
-
-	// A zone's loss can make a whole fleet name failing nodes, and `meridian status` needs only
-	// examples. A frontend gives it maxFailing, of which one certificate on one host has only
-	// maxFailingPerSource, so that a liar with many sessions cannot hide the others.
-	maxFailing          = 256
-	maxFailingPerSource = 8
 )
 
 // Gateway is one gateway's latest report. All but the first three fields are its own word.
@@ -44,6 +38,9 @@ type Gateway struct {
 	MedianWaitMillis  float64 `json:"median_wait_ms"`
 	P99WaitMillis     float64 `json:"p99_wait_ms"`
 	LongestWaitMillis float64 `json:"longest_wait_ms"`
+
+	// CertificateEnds is zero unless the renewal of its certificate is overdue.
+	CertificateEnds time.Time `json:"certificate_ends,omitzero"`
 
 	Failing []FailingNode `json:"failing_nodes,omitempty"`
 }
@@ -65,35 +62,23 @@ func Local(fe *frontend.Frontend) http.Handler {
 				"%s may not list gateways: use a certificate with the role admin", caller))
 			return
 		}
-		httpjson.WriteJSON(w, http.StatusOK, localTo(fe, r.URL.Query().Has("failing")))
+		httpjson.WriteJSON(w, http.StatusOK, localTo(fe, r.URL.Query().Has("brief")))
 	})
 }
 
-func localTo(fe *frontend.Frontend, onlyFailing bool) []Gateway {
-	reports := fe.GatewayReports(onlyFailing)
-	if onlyFailing {
-		reports = examplesOf(reports)
+func localTo(fe *frontend.Frontend, isBrief bool) (all listing) {
+	if isBrief {
+		return briefOf(fe.GatewayReports())
 	}
-	gateways := make([]Gateway, len(reports))
-	for i, report := range reports {
-		gateways[i] = describe(report)
+	for _, report := range fe.GatewayReports() {
+		all.Rows.rows = append(all.Rows.rows, describe(report))
 	}
-	return gateways
+	return all
 }
 
-func examplesOf(reports []frontend.GatewayReport) (examples []frontend.GatewayReport) {
-	bySource := map[string]int{}
-	for _, report := range reports {
-		bySource[report.Source]++
-		if bySource[report.Source] <= maxFailingPerSource && len(examples) < maxFailing {
-			examples = append(examples, report)
-		}
-	}
-	return examples
-}
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func describe(r frontend.GatewayReport) Gateway {
-	millis := func(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 	g := Gateway{
 		Source: r.Source, AgeMillis: r.Age.Milliseconds(),
 		ID: r.ID, Name: r.Name, Zone: r.Zone, Version: r.Version,
@@ -101,6 +86,7 @@ func describe(r frontend.GatewayReport) Gateway {
 		MedianWaitMillis:  millis(r.MedianWait),
 		P99WaitMillis:     millis(r.SlowWait()),
 		LongestWaitMillis: millis(r.LongestWait),
+		CertificateEnds:   r.CertificateEnds,
 	}
 	for _, failing := range r.Failing {
 		g.Failing = append(g.Failing, FailingNode{

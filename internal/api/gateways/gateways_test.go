@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -23,10 +24,33 @@ func TestAGatewayThatHasMovedIsListedOnceAndReplacesNoOther(t *testing.T) {
 }
 
 func TestOneSourceCannotCrowdOutOtherFailingGateways(t *testing.T) {
-	reports := slices.Repeat([]frontend.GatewayReport{{Source: "liar"}}, 10*maxFailing)
-	examples := examplesOf(append(reports, frontend.GatewayReport{Source: "ann"}))
-	if len(examples) > maxFailing || examples[len(examples)-1].Source != "ann" {
+	cut := fastlane.SelfReport{Failing: []fastlane.FailingNode{{Node: 1}}}
+	lie := frontend.GatewayReport{SelfReport: cut, Source: "liar"}
+	reports := slices.Repeat([]frontend.GatewayReport{lie}, 10*maxTroubled)
+	reports = append(reports, frontend.GatewayReport{SelfReport: cut, Source: "ann"})
+	examples := briefOf(reports).Rows.rows
+	isAnn := func(g Gateway) bool { return g.Source == "ann" }
+	if len(examples) > maxTroubled || !slices.ContainsFunc(examples, isAnn) {
 		t.Errorf("%d examples end with %+v", len(examples), examples[len(examples)-1])
+	}
+}
+
+func TestABriefHasTheMedianAndTheSlowest(t *testing.T) {
+	var reports []frontend.GatewayReport
+	for i := range 101 {
+		wait := time.Duration(i*37%101+1) * time.Millisecond
+		reports = append(reports,
+			frontend.GatewayReport{SelfReport: fastlane.SelfReport{Requests: 1, P99Wait: wait}})
+	}
+	brief := briefOf(append(reports, frontend.GatewayReport{}))
+	rows := brief.Rows.rows
+	if brief.Count != 102 || brief.TypicalP99Millis != 51 || len(rows) != maxSlowest ||
+		rows[0].P99WaitMillis != 101 || rows[maxSlowest-1].P99WaitMillis != 97 {
+		t.Errorf("the brief is %+v", brief)
+	}
+	few := listing{Count: 2, TypicalP99Millis: 1}
+	if median := medianOf([]listing{brief, few, few, {Count: 900}}); median != 51 {
+		t.Errorf("the fleet's median is %v", median)
 	}
 }
 
@@ -43,8 +67,8 @@ func TestMutantsOfTheGathererAreCaught(t *testing.T) {
 	for name, m := range map[string]struct{ run, file, old, new, says string }{
 		"a liar replaces another's row": {"TestAGatewayThatHasMoved", "gather.go",
 			" cmp.Compare(a.Source, b.Source),", "", "the list is"},
-		"a liar fills the examples": {"TestOneSource", "gateways.go",
-			"bySource[report.Source] <= maxFailingPerSource && ", "", "examples end with"},
+		"a liar fills the examples": {"TestOneSource", "summary.go",
+			"bySource[report.Source] < maxPerSource", "true", "examples end with"},
 		"a relay sends any number of rows": {"TestARelaysList", "limits.go",
 			"len(l.rows) == l.maxRows || ", "", `\[{},{}`},
 	} {
@@ -59,18 +83,18 @@ func TestARelaysListIsBounded(t *testing.T) {
 	largest := frontend.GatewayReport{Source: strings.Repeat("<", 128)}
 	largest.Name = strings.Repeat("<", fastlane.MaxGatewayName)
 	largest.Failing = make([]fastlane.FailingNode, fastlane.MaxFailingNodes)
-	honest, _ := json.Marshal(slices.Repeat([]Gateway{describe(largest)}, maxFailing))
-	if int64(len(honest)) > limitOfFailing.bytes {
+	honest, _ := json.Marshal(slices.Repeat([]Gateway{describe(largest)}, maxTroubled+maxSlowest))
+	if int64(len(honest)) > limitOfBrief.bytes {
 		t.Errorf("an honest list has %d bytes", len(honest))
 	}
 	for list, isTaken := range map[string]bool{
 		string(honest): true,
 		"[]":           true,
-		"[{}" + strings.Repeat(",{}", maxFailing) + "]":             false,
+		"[{}" + strings.Repeat(",{}", maxTroubled+maxSlowest) + "]": false,
 		`[{"failing_nodes":[{}` + strings.Repeat(",{}", 50) + "]}]": false,
 		`[{"name":"` + strings.Repeat("a", 1<<16) + `"}]`:           false,
 	} {
-		err := json.Unmarshal([]byte(list), &boundedList{maxRows: limitOfFailing.rows})
+		err := json.Unmarshal([]byte(list), &boundedList{maxRows: limitOfBrief.rows})
 		if (err == nil) != isTaken {
 			t.Errorf("%.40s: %v", list, err)
 		}

@@ -46,7 +46,7 @@ func NewGatherer(own *frontend.Frontend, dialer port.Dialer) *Gatherer {
 // since it may be only cut off from this member and still have gateways.
 func (g *Gatherer) All(ctx context.Context, known []string) Fleet {
 	running := g.running()
-	fleet := g.gather(ctx, running, false)
+	fleet, _ := g.gather(ctx, running, false)
 	for _, addr := range known {
 		if !slices.ContainsFunc(running, func(f fastlane.Frontend) bool { return f.Addr == addr }) {
 			fleet.Unanswered = append(fleet.Unanswered, addr)
@@ -55,9 +55,6 @@ func (g *Gatherer) All(ctx context.Context, known []string) Fleet {
 	return fleet
 }
 
-// Failing is like All, but has only examples of the gateways that name a failing node.
-func (g *Gatherer) Failing(ctx context.Context) Fleet { return g.gather(ctx, g.running(), true) }
-
 func (g *Gatherer) running() []fastlane.Frontend {
 	return slices.DeleteFunc(g.own.Frontends(), func(f fastlane.Frontend) bool {
 		return f.Flags&fastlane.IsDown != 0
@@ -65,15 +62,15 @@ func (g *Gatherer) running() []fastlane.Frontend {
 }
 
 func (g *Gatherer) gather(
-	ctx context.Context, running []fastlane.Frontend, onlyFailing bool,
-) (fleet Fleet) {
-	lists := make([][]Gateway, len(running))
+	ctx context.Context, running []fastlane.Frontend, isBrief bool,
+) (fleet Fleet, answered []listing) {
+	listings := make([]listing, len(running))
 	failures := make([]error, len(running))
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
 	for i, f := range running {
 		calls.Go(func() error {
-			lists[i], failures[i] = g.ask(ctx, f.Addr, onlyFailing)
+			listings[i], failures[i] = g.ask(ctx, f.Addr, isBrief)
 			return nil
 		})
 	}
@@ -84,28 +81,30 @@ func (g *Gatherer) gather(
 			fleet.Unanswered = append(fleet.Unanswered, f.Addr)
 			continue
 		}
-		for _, gateway := range lists[i] {
+		answered = append(answered, listings[i])
+		for _, gateway := range listings[i].Rows.rows {
 			fleet.Gateways = append(fleet.Gateways, gateway.heardFrom(f.Addr))
 		}
 	}
 	fleet.Gateways = latestOfEach(fleet.Gateways)
-	return fleet
+	return fleet, answered
 }
 
-func (g *Gatherer) ask(ctx context.Context, addr string, onlyFailing bool) ([]Gateway, error) {
+func (g *Gatherer) ask(ctx context.Context, addr string, isBrief bool) (listing, error) {
 	if addr == g.own.Addr() {
-		return localTo(g.own, onlyFailing), nil
+		return localTo(g.own, isBrief), nil
 	}
 	path := LocalPath
 	limit := limitOfAll
-	if onlyFailing {
-		path += "?failing"
-		limit = limitOfFailing
+	if isBrief {
+		path += "?brief"
+		limit = limitOfBrief
 	}
-	list := boundedList{maxRows: limit.rows}
+	answer := listing{Rows: boundedList{maxRows: limit.rows}}
 	via := limited{g.frontends, limit.bytes}
-	err := httpjson.Call(ctx, via, http.MethodGet, addr, path, nil, &list)
-	return list.rows, err
+	err := httpjson.Call(ctx, via, http.MethodGet, addr, path, nil, &answer)
+	answer.Count = min(max(answer.Count, 0), limitOfAll.rows)
+	return answer, err
 }
 
 // heardFrom names the frontend that has told of a gateway. That may be a relay which lies, so the

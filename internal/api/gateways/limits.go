@@ -19,9 +19,9 @@ type limit struct {
 }
 
 var (
-	// limitOfAll has room for 100,000 usual rows, and limitOfFailing for maxFailing of the largest.
-	limitOfAll     = limit{bytes: 48 << 20, rows: 100_000}
-	limitOfFailing = limit{bytes: 1 << 20, rows: maxFailing}
+	// limitOfAll has room for 100,000 usual rows, and limitOfBrief for a Summary's examples.
+	limitOfAll   = limit{bytes: 48 << 20, rows: 100_000}
+	limitOfBrief = limit{bytes: 1 << 20, rows: maxTroubled + maxSlowest}
 )
 
 // limited is a transport whose answers end in an error after maxBytes.
@@ -42,6 +42,10 @@ func (l limited) RoundTrip(r *http.Request) (*http.Response, error) {
 type boundedList struct {
 	maxRows int
 	rows    []Gateway
+}
+
+func (l boundedList) MarshalJSON() ([]byte, error) {
+	return json.Marshal(append([]Gateway{}, l.rows...))
 }
 
 func (l *boundedList) UnmarshalJSON(list []byte) error {

@@ -40,10 +40,16 @@ func (c *Census) noteNodeAilments(n *rangemap.Node) {
 	if n.Stats.CertificateRefused {
 		c.CertificateRefused.Nodes = append(c.CertificateRefused.Nodes, n.ID)
 	}
+	if n.Stats.Throttled {
+		c.Throttled.Nodes = append(c.Throttled.Nodes, n.ID)
+	}
 }
 
 func (c *Census) noteRelayAilments(roster []fastlane.Frontend) {
 	for _, f := range roster {
+		if f.Flags&fastlane.IsThrottled != 0 {
+			c.Throttled.Relays = append(c.Throttled.Relays, f.Addr)
+		}
 		if f.Flags&fastlane.IsLogFailing != 0 {
 			c.LogFailing.Relays = append(c.LogFailing.Relays, f.Addr)
 		}
@@ -65,6 +71,29 @@ func logsFailing(o *Overview, _ time.Time) string {
 		others = o.Census.LogFailing
 	}
 	return others.describe(members, "the log of %s is full, or is not being read")
+}
+
+// noteAilments tells of those that cost time, or may later, but leave every promise standing.
+func (o *Overview) noteAilments() {
+	var throttled []string
+	for _, m := range o.Members {
+		if m.Status != nil && m.Status.Throttled {
+			throttled = append(throttled, m.Name)
+		}
+		if m.Status != nil && m.Status.UnreadableAuthorities != "" {
+			o.Notes = append(o.Notes,
+				fmt.Sprintf("At member %s, %s.", m.Name, m.Status.UnreadableAuthorities))
+		}
+	}
+	var others Servers
+	if o.Census != nil {
+		others = o.Census.Throttled
+	}
+	const format = "The CPU quota of %s runs out, which stops the process for tens of " +
+		"milliseconds at a time. Raise that limit, or give it whole cores."
+	if text := others.describe(throttled, format); text != "" {
+		o.Notes = append(o.Notes, text)
+	}
 }
 
 func certificatesRefused(o *Overview, _ time.Time) string {

@@ -25,6 +25,8 @@ type Census struct {
 	Racks         int   `json:"racks"`
 	CapacityBytes int64 `json:"capacity_bytes"`
 	UsedBytes     int64 `json:"used_bytes"`
+	// Replaced are the silent nodes on which no range has a replica any more.
+	Replaced []rangemap.NodeID `json:"replaced,omitempty"`
 	// Keepers hold the roll and no data, and are not among the Stores. RollKeepers counts all nodes
 	// that hold it, and is 0 without a roll.
 	Keepers     []Keeper `json:"keepers,omitempty"`
@@ -97,6 +99,7 @@ type Census struct {
 	// These have said that their logs take no lines, or that they refuse their certificate files.
 	LogFailing         Servers `json:"log_failing,omitzero"`
 	CertificateRefused Servers `json:"certificate_refused,omitzero"`
+	Throttled          Servers `json:"throttled,omitzero"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -277,6 +280,9 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 	}
 	if state != availability.Up {
 		c.Ailing[state] = append(c.Ailing[state], n.ID)
+	}
+	if state == planner.Silent && n.Totals.Replicas == 0 {
+		c.Replaced = append(c.Replaced, n.ID)
 	}
 	if n.Maintenance && state != planner.InMaintenance && n.State == rangemap.Serving && !n.Lost {
 		c.Ailing[planner.InMaintenance] = append(c.Ailing[planner.InMaintenance], n.ID)

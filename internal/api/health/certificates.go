@@ -155,6 +155,7 @@ func (o *Overview) expiring(now time.Time) (holders, authorities []string) {
 			about("relay", slices.Sorted(maps.Keys(c.ExpiringRelays)), "%s"),
 			about("node", slices.Sorted(maps.Keys(c.ExpiringNodes)), "%s"))
 	}
+	holders = append(holders, about("gateway", o.expiringGateways(), "%s"))
 	for _, expiry := range expiries {
 		if authority := expiry.Renewal.Authority; authority != "" {
 			authorities = append(authorities, authority)

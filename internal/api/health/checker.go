@@ -17,12 +17,16 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/logqueue"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Checker gathers the facts from which one member judges the health of the cluster.
 type Checker struct {
+	// Throttling must be watched for as long as the member runs.
+	Throttling machine.Throttling
+
 	member *member.Member
 	dialer port.Dialer
 	// peers reaches the other members.
@@ -73,6 +77,10 @@ type Status struct {
 	CertificateRenewal trust.Renewal `json:"certificate_renewal,omitzero"`
 	// CertificateRefused says why the member keeps its previous certificate, despite new files.
 	CertificateRefused string `json:"certificate_refused,omitempty"`
+	// UnreadableAuthorities says if some of those that it should trust are damaged.
+	UnreadableAuthorities string `json:"unreadable_authorities,omitempty"`
+	// Throttled says that a CPU quota has lately stopped it for parts of each second.
+	Throttled bool `json:"throttled,omitempty"`
 	// LogFailing says that the member's log takes no lines, so that it can audit no action.
 	LogFailing bool `json:"log_failing,omitempty"`
 	// Overloaded lists the frontends, of members and relays, that report that they cannot keep up.
@@ -104,6 +112,10 @@ func (ch *Checker) Status() Status {
 	if err := ch.dialer.Identity.Refusal(); err != nil {
 		status.CertificateRefused = err.Error()
 	}
+	if err := ch.dialer.Identity.UnreadableAuthorities(); err != nil {
+		status.UnreadableAuthorities = err.Error()
+	}
+	status.Throttled = ch.Throttling.IsOn()
 	status.LogFailing = logqueue.Stderr.IsFailing()
 	status.Overloaded = overloadedAmong(ch.member.Frontend().Frontends())
 	status.KeptFromRelays = ch.keptFromRelays()
@@ -145,9 +157,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	var probing sync.WaitGroup
 	isExpected := o.expectsTimestamps()
 	probing.Go(func() { o.gotTimestamp = ch.getsTimestamp(ctx, isExpected) })
-	if leader != nil {
-		probing.Go(func() { o.failingGateways = ch.askFailingGateways(ctx) })
-	}
+	probing.Go(func() { o.Gateways = ch.summarizeGateways(ctx) })
 	o.Network = ch.askSurvey(ctx, leader)
 	if leader != nil {
 		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
@@ -163,6 +173,8 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
 	o.noteUnknownGateways()
+	o.noteSlowGateways()
+	o.noteAilments()
 	o.noteUnlabelled()
 	o.noteSharedMachines()
 	o.noteRangeWaits()

@@ -31,11 +31,11 @@ func (ch *Checker) Gateways(ctx context.Context) gateways.Fleet {
 	return ch.gateways.All(ctx, known)
 }
 
-// askFailingGateways waits only briefly, since a frozen relay must not hold up the overview.
-func (ch *Checker) askFailingGateways(ctx context.Context) gateways.Fleet {
+// summarizeGateways waits only briefly, since a frozen relay must not hold up the overview.
+func (ch *Checker) summarizeGateways(ctx context.Context) gateways.Summary {
 	ctx, cancel := context.WithTimeout(ctx, sideAskTimeout)
 	defer cancel()
-	return ch.gateways.Failing(ctx)
+	return ch.gateways.Summary(ctx)
 }
 
 // heardMillis says for how long the leader has heard each node that is not away, without a break or
@@ -62,13 +62,44 @@ func (c *Census) failsWhileUp(f gateways.FailingNode) bool {
 	return min(f.ForMillis, heardAtLastLoss) >= fastlane.MinFailingTime.Milliseconds()
 }
 
+func nameOf(g gateways.Gateway) string {
+	return fmt.Sprintf("%q (%s)", cmp.Or(g.Name, "unnamed"), g.Source)
+}
+
+// noteSlowGateways is no warning, since it rests on one report, and on the gateway's word alone.
+func (o *Overview) noteSlowGateways() {
+	// The alert MeridianGatewaysWait has the same limit.
+	const slowMillis = 256
+	var slow []string
+	for _, g := range o.Gateways.Slowest {
+		if g.P99WaitMillis > slowMillis {
+			slow = append(slow, fmt.Sprintf("%s at %.0f ms", nameOf(g), g.P99WaitMillis))
+		}
+	}
+	if len(slow) > 0 {
+		o.Notes = append(o.Notes, "Some gateways wait long for timestamps. The highest p99s are "+
+			"those of "+strings.Join(slow, ", ")+". See `meridian gateway list --slowest`.")
+	}
+}
+
+// expiringGateways names those whose certificates should have been renewed by now.
+func (o *Overview) expiringGateways() (names []string) {
+	for _, g := range o.Gateways.Troubled {
+		if !g.CertificateEnds.IsZero() {
+			names = append(names, nameOf(g))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 func gatewayCallsFail(o *Overview, _ time.Time) string {
 	if o.Census == nil {
 		return ""
 	}
 	byNode := map[uint64][]string{}
-	for _, g := range o.failingGateways.Gateways {
-		name := fmt.Sprintf("%q (%s)", cmp.Or(g.Name, "unnamed"), g.Source)
+	for _, g := range o.Gateways.Troubled {
+		name := nameOf(g)
 		for _, failing := range g.Failing {
 			if o.Census.failsWhileUp(failing) && !slices.Contains(byNode[failing.Node], name) {
 				byNode[failing.Node] = append(byNode[failing.Node], name)
@@ -89,7 +120,7 @@ func gatewayCallsFail(o *Overview, _ time.Time) string {
 // noteUnknownGateways names the relays that did not tell of their gateways. A member that does not
 // answer has a warning of its own.
 func (o *Overview) noteUnknownGateways() {
-	relays := slices.DeleteFunc(slices.Clone(o.failingGateways.Unanswered), func(addr string) bool {
+	relays := slices.DeleteFunc(slices.Clone(o.Gateways.Unanswered), func(addr string) bool {
 		return slices.ContainsFunc(o.Members, func(m Member) bool { return m.Addr == addr })
 	})
 	if len(relays) > 0 {

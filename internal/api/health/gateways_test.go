@@ -15,7 +15,7 @@ import (
 // cutGateway has a gateway report that node 4 has failed it for a minute, until 2 s ago.
 func cutGateway(o *Overview) {
 	o.Census.HeardMillis = map[rangemap.NodeID]int64{4: time.Hour.Milliseconds()}
-	o.failingGateways.Gateways = []gateways.Gateway{{
+	o.Gateways.Troubled = []gateways.Gateway{{
 		Name: "pay-7", Source: "10.0.0.9",
 		Failing: []gateways.FailingNode{{Node: 4, Calls: 90, ForMillis: 60_000, AgoMillis: 2000}},
 	}}

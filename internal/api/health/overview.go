@@ -57,13 +57,13 @@ type Overview struct {
 	// Network is every frontend's links, as the leader knows them. Without a leader, it is as the
 	// member that was asked knows them.
 	Network linkmap.Survey `json:"network"`
+	// Gateways is what those that use our own client say of themselves.
+	Gateways gateways.Summary `json:"gateways"`
 	// Census is nil if no leader could give one, and censusErr then says why.
 	Census    *Census `json:"census"`
 	censusErr error
 	// gotTimestamp says that the member that was asked could get one.
 	gotTimestamp bool
-	// failingGateways has examples of the gateways that say that a storage node fails them.
-	failingGateways gateways.Fleet
 }
 
 // Survives is how many further failures the cluster is known to survive with everything still

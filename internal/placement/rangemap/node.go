@@ -52,9 +52,10 @@ type NodeStats struct {
 	Latency time.Duration `json:"latency_ns"`
 	// Slow is the node's own verdict that its disk or processor is not keeping up.
 	Slow bool `json:"slow,omitempty"`
-	// LogFailing and CertificateRefused are its protocol.Ailments.
+	// LogFailing, CertificateRefused and Throttled are its protocol.Ailments.
 	LogFailing         bool `json:"log_failing,omitempty"`
 	CertificateRefused bool `json:"certificate_refused,omitempty"`
+	Throttled          bool `json:"throttled,omitempty"`
 	// DetectsDownReplicas means that the node reports a replica as down within seconds of losing
 	// touch with it. A report from it that does not is then evidence that the replica is alive.
 	DetectsDownReplicas bool `json:"watches,omitempty"`

@@ -156,6 +156,9 @@ func asRosterFlags(ailments func() protocol.Ailments) func() fastlane.Flags {
 		if found&protocol.CertificateRefused != 0 {
 			flags |= fastlane.IsCertificateRefused
 		}
+		if found&protocol.Throttled != 0 {
+			flags |= fastlane.IsThrottled
+		}
 		return flags
 	}
 }

@@ -6,7 +6,6 @@ package frontend
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,9 +33,7 @@ type keptReport struct {
 
 // fleetReports has what a frontend keeps of all its gateways' reports together.
 type fleetReports struct {
-	// failingUntil is when the latest report of a failing node will be too old to matter.
-	failingUntil atomic.Int64
-	waits        prometheus.Histogram
+	waits prometheus.Histogram
 }
 
 func newFleetWaits() prometheus.Histogram {
@@ -66,9 +63,6 @@ func (f *fleetReports) take(s *session, now time.Duration, encoded []byte) {
 	if !kept.isValid {
 		return
 	}
-	if len(kept.report.Failing) > 0 {
-		f.failingUntil.Store(int64(now + idleTime))
-	}
 	// A report counts once, however many requests it claims, and a session once a second. So a liar
 	// weighs hardly more than an honest gateway.
 	if wait := kept.report.SlowWait(); wait > 0 && now-kept.countedAt >= time.Second {
@@ -80,23 +74,18 @@ func (f *fleetReports) take(s *session, now time.Duration, encoded []byte) {
 // GatewayWaits is the histogram of the waits that this frontend's gateways have reported.
 func (fe *Frontend) GatewayWaits() prometheus.Histogram { return fe.fleetReports.waits }
 
-// GatewayReports returns the reports of the gateways that use this frontend, or only those that
-// name a failing node.
-func (fe *Frontend) GatewayReports(onlyFailing bool) []GatewayReport {
-	return fe.fleetReports.list(&fe.sessions, fe.config.Machine.Now(), onlyFailing)
+// GatewayReports returns the reports of the gateways that use this frontend.
+func (fe *Frontend) GatewayReports() []GatewayReport {
+	return reportsOf(&fe.sessions, fe.config.Machine.Now())
 }
 
-func (f *fleetReports) list(of *sessions, now time.Duration, onlyFailing bool) []GatewayReport {
-	if onlyFailing && now >= time.Duration(f.failingUntil.Load()) {
-		return nil // This spares the usual `meridian status` a walk over all sessions.
-	}
+func reportsOf(of *sessions, now time.Duration) (reports []GatewayReport) {
 	// A session that its gateway has replaced stays for a while if the Goodbye was lost.
 	type reporter struct {
 		source string
 		id     uint64
 	}
 	places := map[reporter]int{}
-	var reports []GatewayReport
 	for s := range of.all {
 		if s.selfReport.Load() == nil || !s.isLive() {
 			continue
@@ -114,9 +103,7 @@ func (f *fleetReports) list(of *sessions, now time.Duration, onlyFailing bool) [
 			reports[i] = report
 		}
 	}
-	return slices.DeleteFunc(reports, func(report GatewayReport) bool {
-		return onlyFailing && len(report.Failing) == 0
-	})
+	return reports
 }
 
 func (k *keptReport) read(now time.Duration) (_ GatewayReport, ok bool) {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,8 +35,10 @@ func TestASessionKeepsOnlyAGatewaysLatestReport(t *testing.T) {
 	now := time.Hour
 	expect := func(when string, listed, failing int) {
 		t.Helper()
-		reports := fleet.list(all, now, false)
-		if len(reports) != listed || len(fleet.list(all, now, true)) != failing {
+		reports := reportsOf(all, now)
+		isWell := func(r GatewayReport) bool { return len(r.Failing) == 0 }
+		unwell := slices.DeleteFunc(slices.Clone(reports), isWell)
+		if len(reports) != listed || len(unwell) != failing {
 			t.Errorf("%s, the reports are %+v", when, reports)
 		}
 	}

@@ -28,7 +28,8 @@ const (
 	// idleCheckTurns announcements.
 	idleCheckTurns = 8
 	// relayFlags are those that a relay may claim.
-	relayFlags = fastlane.IsOverloaded | fastlane.IsLogFailing | fastlane.IsCertificateRefused
+	relayFlags = fastlane.IsOverloaded | fastlane.IsLogFailing |
+		fastlane.IsCertificateRefused | fastlane.IsThrottled
 )
 
 // roster is the list of frontends that gateways choose from. A member compiles it from the

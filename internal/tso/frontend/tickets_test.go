@@ -126,7 +126,7 @@ func (r *ticketRig) expectCounts(when string, sessions int64, reports int) {
 	if stats.Sessions != sessions || stats.Ticketed != sessions || heard != min(sessions, 1) {
 		r.t.Errorf("%s: %+v, and %d hosts", when, stats, heard)
 	}
-	if got := r.fe.GatewayReports(false); len(got) != reports {
+	if got := r.fe.GatewayReports(); len(got) != reports {
 		r.t.Errorf("%s: the reports are %+v", when, got)
 	}
 }
