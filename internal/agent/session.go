@@ -189,6 +189,9 @@ func (s *session) sendGathered() error {
 
 func (s *session) answer(b batch) {
 	next, err := s.cluster.Timestamps(s.life, b.total)
+	if errors.Is(err, client.ErrWentBack) {
+		slog.Error("refused the cluster's timestamps", "err", err)
+	}
 	if err != nil {
 		s.fail(err)
 		return

@@ -31,6 +31,9 @@ class Session:
         self.path = path
         self.trouble = "it has not answered"
         self._lock = threading.Lock()
+        # One thread at a time has this, and writes for all. It is taken before the other lock.
+        self._writing = threading.Lock()
+        self._has_news = False
         self._thread: threading.Thread | None = None
         self._socket: socket.socket | None = None
         self._is_up = False
@@ -44,6 +47,7 @@ class Session:
         # These are open, by serial. An Ask has its calls, and the highest timestamp before it.
         self._asks: dict[int, tuple[dict[Future, int], int]] = {}
         self._lookups: dict[int, tuple[Future, tuple[int, bytes], bytearray]] = {}
+        self._cancels: list[int] = []
         self._holds: dict[object, int] = {}
         self._oldest = 0
         self._reported = 0
@@ -60,13 +64,13 @@ class Session:
             self._start()
             self._holds[holder] = timestamp
             self._oldest = min(self._oldest or timestamp, timestamp)
-            self._flush()
+        self._flush()
 
     def release(self, holder: object) -> None:
         with self._lock:
             if self._holds.pop(holder, None) == self._oldest:
                 self._oldest = min(self._holds.values(), default=0)
-                self._flush()
+        self._flush()
 
     def close(self) -> None:
         with self._lock:
@@ -93,7 +97,7 @@ class Session:
             if len(waiting) >= MAX_WAITING:
                 raise MeridianError("too many calls are waiting: is the agent or the cluster down?")
             waiting[call] = request
-            self._flush()
+        self._flush()
         return call
 
     def _withdraw(self, call: Future) -> None:
@@ -102,9 +106,34 @@ class Session:
         with self._lock:
             self._gathered.pop(call, None)
             self._queued.pop(call, None)
-            for serial, (open_call, _, _) in self._lookups.items():
-                if open_call is call:
-                    self._write(wire.frame(wire.CANCEL, serial))
+            self._cancels += [serial for serial, (c, _, _) in self._lookups.items() if c is call]
+        self._flush()
+
+    def _flush(self) -> None:
+        """Sends what waits, unless another thread is writing and will then do so.
+
+        A write gives up the interpreter's lock. If it were made under ours, all threads would queue
+        behind it, and none would share an Ask.
+        """
+        self._has_news = True
+        while self._has_news and self._writing.acquire(blocking=False):
+            try:
+                with self._lock:
+                    self._has_news = False
+                    frames = self._next_frames()
+                if frames and not self._send(frames):
+                    with self._lock:
+                        self._drop()
+            finally:
+                self._writing.release()
+
+    def _send(self, frames: bytes) -> bool:
+        assert self._socket
+        try:
+            sent = self._socket.send(frames, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+        except OSError:
+            return False
+        return sent == len(frames)
 
     # The methods from here to _run need the lock.
 
@@ -115,10 +144,12 @@ class Session:
             self._thread = threading.Thread(target=self._run, name="meridian", daemon=True)
             self._thread.start()
 
-    def _flush(self) -> None:
-        if not self._is_up:
-            return
+    def _next_frames(self) -> bytes:
         frames = b""
+        if not self._is_up:
+            return frames
+        while self._cancels:
+            frames += wire.frame(wire.CANCEL, self._cancels.pop())
         if self._oldest != self._reported and not self._is_checking:
             self._reported = self._oldest
             self._is_checking = True
@@ -131,7 +162,7 @@ class Session:
             serial = next(self._serials)
             self._lookups[serial] = (call, request, bytearray())
             frames += wire.frame(kind, serial, body)
-        self._write(frames)
+        return frames
 
     def _next_ask(self) -> bytes:
         calls = {}
@@ -151,14 +182,6 @@ class Session:
         open_bytes = sum(len(body) for _, (_, body), _ in self._lookups.values())
         return len(self._lookups) < MAX_LOOKUPS and open_bytes < MAX_LOOKUP_BYTES
 
-    def _write(self, frames: bytes) -> None:
-        if not frames or not self._is_up or not self._socket:
-            return
-        with contextlib.suppress(OSError):
-            if self._socket.send(frames, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL) == len(frames):
-                return
-        self._drop()
-
     def _drop(self) -> None:
         """Ends the connection, and so wakes its reader."""
         self._is_up = False
@@ -175,6 +198,7 @@ class Session:
         self._queued.update((call, r) for call, r, _ in self._lookups.values() if not call.done())
         self._asks.clear()
         self._lookups.clear()
+        self._cancels.clear()
 
     def _run(self) -> None:
         while not self._is_closed:
@@ -185,7 +209,7 @@ class Session:
                     self.trouble = f"{error}: is `meridian agent` running?"
                 except MeridianError as error:
                     self._fail_all(MeridianError(f"{self.path}: {error}"))
-                with self._lock:
+                with self._writing, self._lock:
                     self._socket = None
                     self._take_back()
             time.sleep(RECONNECT_SECONDS)
@@ -206,8 +230,8 @@ class Session:
                 frame = wire.read_frame(stream)
                 with self._lock:
                     outcomes = self._take(*frame)
-                    self._flush()
                 _settle(outcomes)
+                self._flush()
 
     def _take(self, kind: int, serial: int, body: bytes) -> list[tuple[Future, object]]:
         if kind == wire.ANSWER and serial in self._asks:

@@ -113,7 +113,7 @@ func BenchmarkClients(b *testing.B) {
 	})}
 	var agents []*agentProcess
 	for _, language := range languages {
-		a := startAgent(b, c, "--state-dir", b.TempDir())
+		a := startAgent(b, c)
 		agents = append(agents, a)
 		loaders[language] = startDriver(b, language, a.socket).load
 	}
