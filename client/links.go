@@ -236,6 +236,8 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 	c.links.announceChange()
 	if errors.Is(err, fastlane.ErrRefused) {
 		c.links.turnedAway = fmt.Errorf("%s: %w", link.Addr, err)
+	} else if revoked.IsOwnCertificateRefused(err) {
+		c.links.turnedAway = revoked.ErrOwnCertificate
 	}
 	if err != nil {
 		c.noteFailure(link.Addr, err)

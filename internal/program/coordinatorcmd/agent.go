@@ -73,7 +73,8 @@ func (c *agentCmd) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
-	cluster, err := c.dial(ctx, options)
+	var outages agent.OutageLog
+	cluster, err := c.dial(ctx, append(options, client.WithObserver(outages.Observe)))
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -82,6 +83,7 @@ func (c *agentCmd) Run(ctx context.Context) error {
 	defer cluster.Close()
 	slog.Info("agent started", "socket", listener.Addr(), "cluster", cluster.Cluster())
 
+	go outages.Watch(ctx, cluster.Stats)
 	a := agent.New(cluster, cluster.NewRouter())
 	servers, ctx := errgroup.WithContext(ctx)
 	if pdListener != nil {
@@ -99,11 +101,6 @@ func (c *agentCmd) clientOptions() ([]client.Option, error) {
 	options := []client.Option{
 		client.WithName(cmp.Or(c.Name, "agent@"+host)),
 		client.InZone(c.Zone),
-		client.WithObserver(func(o client.Observation) {
-			if o.Err != nil {
-				slog.Warn("refused an answer", "from", o.Frontend, "err", o.Err)
-			}
-		}),
 	}
 	if c.RouteFeed {
 		options = append(options, client.WithRouteFeed())

@@ -3,6 +3,10 @@
 Callers write their own requests, and one thread connects and reads. An Answer goes only to the
 calls that were in its Ask, which keeps Meridian's promise on the order of timestamps. The agent has
 no state, so whatever is open when a connection ends is simply sent again on the next.
+
+A caller never waits for the lock. It queues its change, and whoever has the lock makes it (flat
+combining). A finalizer or a signal handler can release a hold at any moment, also on a thread that
+has the lock. And a write gives up the interpreter, so all threads would otherwise queue behind it.
 """
 
 from __future__ import annotations
@@ -12,7 +16,9 @@ import itertools
 import socket
 import threading
 import time
+from collections import deque
 from concurrent.futures import Future, InvalidStateError
+from typing import Callable, Iterator
 
 from . import _wire as wire
 from ._wire import MeridianError, WentBack
@@ -25,15 +31,15 @@ MAX_LOOKUP_BYTES = 32 << 10
 MAX_WAITING = 1 << 17
 RECONNECT_SECONDS = 0.005
 
+_CLOSED = "the client is closed"
+
 
 class Session:
     def __init__(self, path: str) -> None:
         self.path = path
         self.trouble = "it has not answered"
         self._lock = threading.Lock()
-        # One thread at a time has this, and writes for all. It is taken before the other lock.
-        self._writing = threading.Lock()
-        self._has_news = False
+        self._changes: deque[Callable[[], None]] = deque()
         self._thread: threading.Thread | None = None
         self._socket: socket.socket | None = None
         self._is_up = False
@@ -60,23 +66,24 @@ class Session:
         return self._add(self._queued, request)
 
     def hold(self, holder: object, timestamp: int) -> None:
-        with self._lock:
-            self._start()
+        def change() -> None:
             self._holds[holder] = timestamp
             self._oldest = min(self._oldest or timestamp, timestamp)
-        self._flush()
+
+        if self._is_closed:
+            raise MeridianError(_CLOSED)
+        self._post(change)
 
     def release(self, holder: object) -> None:
-        with self._lock:
+        def change() -> None:
             if self._holds.pop(holder, None) == self._oldest:
                 self._oldest = min(self._holds.values(), default=0)
-        self._flush()
+
+        self._post(change)
 
     def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            self._drop()
-        self._fail_all(MeridianError("the client is closed"))
+        self._is_closed = True
+        self._post(self._drop)
 
     def after_fork(self) -> Session:
         """Returns the child's session. On one connection, each could take the other's answer."""
@@ -90,64 +97,61 @@ class Session:
         return child
 
     def _add(self, waiting: dict, request: object) -> Future:
+        if len(waiting) + len(self._changes) >= MAX_WAITING:
+            raise MeridianError("too many calls are waiting: is the agent or the cluster down?")
         call: Future = Future()
         call.add_done_callback(self._withdraw)
-        with self._lock:
-            self._start()
-            if len(waiting) >= MAX_WAITING:
-                raise MeridianError("too many calls are waiting: is the agent or the cluster down?")
-            waiting[call] = request
-        self._flush()
+        self._post(lambda: waiting.update({call: request}))
+        if self._is_closed:  # The reader may have failed the waiting calls already.
+            call.cancel()
+            raise MeridianError(_CLOSED)
         return call
 
     def _withdraw(self, call: Future) -> None:
-        if not call.cancelled():
-            return
-        with self._lock:
+        def change() -> None:
             self._gathered.pop(call, None)
             self._queued.pop(call, None)
             self._cancels += [serial for serial, (c, _, _) in self._lookups.items() if c is call]
-        self._flush()
 
-    def _flush(self) -> None:
-        """Sends what waits, unless another thread is writing and will then do so.
+        if call.cancelled():
+            self._post(change)
 
-        A write gives up the interpreter's lock. If it were made under ours, all threads would queue
-        behind it, and none would share an Ask.
-        """
-        self._has_news = True
-        while self._has_news and self._writing.acquire(blocking=False):
+    def _post(self, change: Callable[[], None]) -> None:
+        self._changes.append(change)
+        self._drain()
+
+    def _drain(self) -> None:
+        while self._changes and self._lock.acquire(blocking=False):
             try:
-                with self._lock:
-                    self._has_news = False
-                    frames = self._next_frames()
-                if frames and not self._send(frames):
-                    with self._lock:
-                        self._drop()
+                self._apply_changes()
+                self._flush()
             finally:
-                self._writing.release()
+                self._lock.release()
 
-    def _send(self, frames: bytes) -> bool:
-        assert self._socket
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        """Waits for the lock, which only the reader may do."""
         try:
-            sent = self._socket.send(frames, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        except OSError:
-            return False
-        return sent == len(frames)
+            with self._lock:
+                self._apply_changes()
+                yield
+                self._flush()
+        finally:
+            self._drain()
 
     # The methods from here to _run need the lock.
 
-    def _start(self) -> None:
-        if self._is_closed:
-            raise MeridianError("the client is closed")
-        if not self._thread:
+    def _apply_changes(self) -> None:
+        while self._changes:
+            self._changes.popleft()()
+        if not self._thread and not self._is_closed:
             self._thread = threading.Thread(target=self._run, name="meridian", daemon=True)
             self._thread.start()
 
-    def _next_frames(self) -> bytes:
-        frames = b""
+    def _flush(self) -> None:
         if not self._is_up:
-            return frames
+            return
+        frames = b""
         while self._cancels:
             frames += wire.frame(wire.CANCEL, self._cancels.pop())
         if self._oldest != self._reported and not self._is_checking:
@@ -162,7 +166,16 @@ class Session:
             serial = next(self._serials)
             self._lookups[serial] = (call, request, bytearray())
             frames += wire.frame(kind, serial, body)
-        return frames
+        if frames and not self._send(frames):
+            self._drop()
+
+    def _send(self, frames: bytes) -> bool:
+        assert self._socket
+        try:
+            sent = self._socket.send(frames, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+        except OSError:
+            return False
+        return sent == len(frames)
 
     def _next_ask(self) -> bytes:
         calls = {}
@@ -209,15 +222,16 @@ class Session:
                     self.trouble = f"{error}: is `meridian agent` running?"
                 except MeridianError as error:
                     self._fail_all(MeridianError(f"{self.path}: {error}"))
-                with self._writing, self._lock:
+                with self._locked():
                     self._socket = None
                     self._take_back()
             time.sleep(RECONNECT_SECONDS)
+        self._fail_all(MeridianError(_CLOSED))
 
     def _serve(self, connection: socket.socket) -> None:
         connection.settimeout(None)  # The program may have set a default.
         connection.connect(self.path)
-        with self._lock:
+        with self._locked():
             if self._is_closed:
                 return
             self._socket = connection
@@ -228,10 +242,9 @@ class Session:
         with connection.makefile("rb") as stream:
             while True:
                 frame = wire.read_frame(stream)
-                with self._lock:
+                with self._locked():
                     outcomes = self._take(*frame)
                 _settle(outcomes)
-                self._flush()
 
     def _take(self, kind: int, serial: int, body: bytes) -> list[tuple[Future, object]]:
         if kind == wire.ANSWER and serial in self._asks:
@@ -269,7 +282,7 @@ class Session:
         return list(zip(calls, itertools.accumulate(calls.values(), initial=first)))
 
     def _fail_all(self, error: MeridianError) -> None:
-        with self._lock:
+        with self._locked():
             self._take_back()
             calls = [*self._gathered, *self._queued]
             self._gathered.clear()

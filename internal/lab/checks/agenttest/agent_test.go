@@ -3,6 +3,7 @@ package agenttest
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/stockclient"
 )
 
@@ -109,4 +111,38 @@ func TestTheAgentStartsAndStopsAsASupervisorExpects(t *testing.T) {
 		activated.welcome()
 		_ = activated.end(signal)
 	}
+}
+
+// Callers only wait, so the agent's log is the one place that can say why.
+func TestTheAgentLogsAnOutageAndItsCause(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	a := startAgent(t, c)
+	conn := a.welcome()
+	ask := "\x16\x00\x02\x07" + strings.Repeat("\x00", 16) + "\x01\x00\x00\x00"
+	awaitLog := func(words string) {
+		labtest.Await(t, func() error {
+			_, err := conn.Write([]byte(ask))
+			labtest.Must(t, err)
+			if !strings.Contains(a.log(), words) {
+				return fmt.Errorf("the log does not say %q", words)
+			}
+			return nil
+		})
+	}
+	go io.Copy(io.Discard, conn)
+	for _, member := range c.Members {
+		member.Freeze()
+	}
+	awaitLog("the cluster does not answer")
+	for _, member := range c.Members {
+		member.Thaw()
+	}
+	awaitLog("the cluster answers again")
+
+	labtest.Await(t, func() error {
+		revoke := []string{"cert", "revoke", c.Certs(trust.Gateway), "--yes"}
+		_, err := labtest.Run(t, append(revoke, c.OperatorFlags()...)...)
+		return err
+	})
+	awaitLog("revoked")
 }

@@ -38,6 +38,12 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
+	var err error
+	buildDir, err = os.MkdirTemp("", "clients")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDir)
 	m.Run()
 }
 

@@ -267,3 +267,12 @@ func TestAPythonProcessThatForksSharesNoTimestampWithItsChild(t *testing.T) {
 		t.Errorf("2,001 calls got %d timestamps", len(l.runs))
 	}
 }
+
+func TestPythonsCollectorCanReleaseAHoldAtAnyMoment(t *testing.T) {
+	s := newStaged(t)
+	s.start(t)
+	d := startDriver(t, "Python", s.socket)
+	d.must("abandon", 3000)
+	d.must("timestamps", 1, patience)
+	awaitCount(t, "the hold", 0, func() int64 { return int64(s.holds.Oldest()) })
+}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -26,14 +27,16 @@ var languages = []string{"Java", "Python", "Rust"}
 const buildScript = `set -e
 javac -Xlint:all -Werror -d classes "$CLIENTS"/java/src/main/java/io/github/ledgerline/meridian/*.java
 javac -cp classes -d classes "$DRIVERS/Driver.java"
-rm -rf rust
 cp -r "$CLIENTS/rust" rust
-mkdir rust/examples
+mkdir -p rust/examples
 cp "$DRIVERS/driver.rs" rust/examples
 cd rust
 export CARGO_TARGET_DIR=target RUSTFLAGS=-Dwarnings
 cargo build --offline --quiet --release --example driver
 cargo test --offline --quiet --release --doc`
+
+// buildDir is made by TestMain.
+var buildDir string
 
 // driverCommands builds the drivers once. Python's -S hides all but its standard library.
 var driverCommands = sync.OnceValues(func() (map[string][]string, error) {
@@ -43,21 +46,18 @@ var driverCommands = sync.OnceValues(func() (map[string][]string, error) {
 	}
 	clients := filepath.Join(root, "clients")
 	drivers := filepath.Join(root, "internal/lab/checks/agenttest/testdata")
-	dir, err := labtest.Built("clients", func(dir string) error {
-		cmd := exec.Command("sh", "-c", buildScript)
-		cmd.Dir = dir
-		cmd.Env = append(os.Environ(), "CLIENTS="+clients, "DRIVERS="+drivers)
-		if output, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("%w\n%s", err, output)
-		}
-		return nil
-	})
+	cmd := exec.Command("sh", "-c", buildScript)
+	cmd.Dir = buildDir
+	cmd.Env = append(os.Environ(), "CLIENTS="+clients, "DRIVERS="+drivers)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w\n%s", err, output)
+	}
 	return map[string][]string{
-		"Java": {"java", "-cp", dir + "/classes", "Driver"},
+		"Java": {"java", "-cp", buildDir + "/classes", "Driver"},
 		"Python": {"env", "PYTHONPATH=" + clients + "/python/src",
 			"python3", "-S", "-B", drivers + "/driver.py"},
-		"Rust": {dir + "/rust/target/release/examples/driver"},
-	}, err
+		"Rust": {buildDir + "/rust/target/release/examples/driver"},
+	}, nil
 })
 
 // driver is a process with one client. It is safe for concurrent use.
@@ -114,6 +114,8 @@ func (d *driver) call(words ...any) (string, error) {
 		return "", errors.New(outcome)
 	case <-d.ended:
 		return "", errors.New("the driver has exited")
+	case <-time.After(2 * labtest.Timeout):
+		return "", errors.New("the driver is stuck")
 	}
 }
 

@@ -35,10 +35,20 @@ func newAgent(t testing.TB, c *cluster.Cluster, flags ...string) *agentProcess {
 	a := &agentProcess{t: t, socket: newSocket(t)}
 	a.args = append([]string{
 		labtest.Program(t, "meridian"), "agent", "--socket", a.socket, "--addr", c.AddrFlag(),
-		"--certs=" + c.Certs(trust.Gateway), "--log-level=warn",
+		"--certs=" + c.Certs(trust.Gateway),
 	}, flags...)
-	t.Cleanup(func() { a.end(syscall.SIGKILL) })
+	t.Cleanup(func() {
+		_ = a.end(syscall.SIGKILL)
+		if t.Failed() {
+			t.Log(a.log())
+		}
+	})
 	return a
+}
+
+func (a *agentProcess) log() string {
+	text, _ := os.ReadFile(a.socket + ".log") // There is none before the first start.
+	return string(text)
 }
 
 //suite:real The agent's socket, its lock and its callers' process IDs are the kernel's.
@@ -50,7 +60,10 @@ func startAgent(t testing.TB, c *cluster.Cluster, flags ...string) *agentProcess
 
 func (a *agentProcess) start(passed ...*os.File) {
 	a.cmd = exec.Command(a.args[0], a.args[1:]...)
-	a.cmd.Stderr = a.t.Output()
+	log, err := os.OpenFile(a.socket+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	labtest.Must(a.t, err)
+	defer log.Close()
+	a.cmd.Stderr = log
 	a.cmd.ExtraFiles = passed
 	labtest.Must(a.t, a.cmd.Start())
 }

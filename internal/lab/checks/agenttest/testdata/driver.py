@@ -1,6 +1,7 @@
 """Drives the Python client. Package agenttest describes the commands."""
 
 import asyncio
+import gc
 import os
 import sys
 import threading
@@ -63,6 +64,23 @@ def fork(calls):
         return got + from_child.read().split()
 
 
+def abandon(cursors):
+    """Leaves holds to the cyclic collector, which runs at any allocation on any thread."""
+    class Cursor:
+        def __init__(self):
+            self.rows = self.read()
+
+        def read(self):
+            with client.hold(client.timestamp()):
+                yield
+
+    for cursor in range(cursors):
+        gc.set_threshold(1 + cursor % 50)
+        next(Cursor().rows)
+    gc.collect()
+    return []
+
+
 def run(command, args):
     if command == "timestamps":
         return [client.timestamps(int(args[0]), timeout=int(args[1]) / 1000)[0]]
@@ -80,7 +98,7 @@ def run(command, args):
     if command == "release":
         holds[args[0]].pop().release()
         return []
-    return {"load": load, "fork": fork}[command](*map(int, args))
+    return {"load": load, "fork": fork, "abandon": abandon}[command](*map(int, args))
 
 
 def answer(line):
