@@ -29,6 +29,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [fast-lane](fast-lane.md) | Why our client uses datagrams and one batch in flight, and how retries fed an overload. |
 | [new-frames](new-frames.md) | The frames for lingering, errands as datagrams and tickets, and why not QUIC. |
 | [links-without-connections](links-without-connections.md) | How a gateway keeps sessions without connections, and leaves a broken flow without feeding an overload. |
+| [agent](agent.md) | How gateways in other languages get the Go client's failover, and what that adds. |
 | [first-contact](first-contact.md) | How a gateway gets all its tickets with one handshake, and what bounds a fleet's start. |
 | [tickets](tickets.md) | A frontend's sessions without connections: the table, its sharing, and what a fleet's start now takes. |
 | [gateway-reports](gateway-reports.md) | What gateways say of themselves, and how it reaches an operator. |

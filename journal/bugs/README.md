@@ -471,6 +471,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [self-transfer-example](self-transfer-example.md): the transfer in the client's README made money if the payer was the payee.
 - [short-deadlines-never-reach-members](short-deadlines-never-reach-members.md): in a large fleet, a gateway with short deadlines got no timestamp once it lost the relays.
 - [slow-disk-and-loss](slow-disk-and-loss.md): two members of three served nothing for 40 s, in a storm that killed a voter during a demotion.
+- [python-finalizer-deadlock](python-finalizer-deadlock.md): the agent's Python client hung for good when the collector released a hold.
 - [python-foreign-cluster](python-foreign-cluster.md): the Python client took its timestamps from another cluster.
 - [relay-ban-adds-up](relay-ban-adds-up.md): after several recoveries a gateway shuns an honest relay for minutes.
 - [relay-feed-draws-unreachable-members](relay-feed-draws-unreachable-members.md): a relay that reached one follower had no route feed for up to two minutes.
