@@ -34,6 +34,8 @@ check, by the highest ballot in any roll that it has held. That is stored apart,
 
 ## What is left
 
+- A recovery needs all of three keepers, as it does of three storage nodes. With one silent, it asks for the time again. A trial by another model pointed that out, and that the remedy for
+  three emptied keepers was to empty them. They now get a warning of their own.
 - A stolen `store` certificate can pose as three keepers in a cluster that has no roll, and then stop its timestamps until they are removed.
 - A keeper has no metrics but its build and its certificate, and no alert names it. `status` warns of one that is away.
 - The dashboard does not draw keepers.

@@ -34,7 +34,7 @@ func (readyCmd) Help() string {
 A member is ready if it may vote and the leader hears it. A relay is ready if it can get timestamps.
 A storage node is ready if each of its replicas may vote, and either leads with a majority's
 confirmation, or has heard from its leader and is not known to be behind it. Only what was heard
-since the process started counts.
+since the process started counts. A keeper is ready if the leader hears it.
 
 It is the same as GET /readyz, for probes that cannot present a client certificate, such as those of
 Kubernetes. The process's own certificate will do.

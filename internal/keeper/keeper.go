@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
@@ -55,6 +56,8 @@ type server struct {
 	// run is random, and tells this process from another at the same address.
 	run      uint64
 	announce sync.Once
+	// isHeard says that the leader has accepted the last heartbeat.
+	isHeard atomic.Bool
 }
 
 // Run runs a keeper until ctx ends. It returns coord.ErrRemoved if the keeper can never run again.
@@ -79,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 
 	s.roll.Handle(s.Mux)
 	s.Mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
+	s.Mux.HandleFunc("GET /readyz", s.serveReady)
 	web := s.Port.HTTP()
 	probes := s.Port.Magic(pdext.ProbeMagic)
 	var serving sync.WaitGroup
@@ -175,10 +179,20 @@ func (s *server) heartbeat(ctx context.Context, c *coord.Leader, id uint64) erro
 		Header: c.FencedHeader(c.Fence), Stats: figures.EncodeStats(),
 	}
 	answer, err := coord.Call(ctx, c.PD.StoreHeartbeat, request)
+	s.isHeard.Store(err == nil)
 	if fence, _ := protocol.FenceOf(answer.GetHeader()); err == nil && fence != c.Fence {
 		return errors.New("the coordinator has another leader")
 	}
 	return err
+}
+
+func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if !s.isHeard.Load() {
+		http.Error(w, "the coordinator's leader does not hear this keeper: see its log",
+			http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
 }
 
 func (s *server) answerProbe(conn net.Conn) {

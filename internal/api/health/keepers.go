@@ -39,11 +39,22 @@ func (o *Overview) keepers() []Keeper {
 func keepersAway(o *Overview, _ time.Time) string {
 	var away []rangemap.NodeID
 	for _, k := range o.keepers() {
-		if availability.IsAway(k.State) || k.IsFailing {
+		if k.State == planner.Silent || (k.IsFailing && k.State != planner.Lost) {
 			away = append(away, k.ID)
 		}
 	}
 	return about("keeper", away, "the leader does not hear %s, or cannot store the roll there")
+}
+
+// keepersLost is brief, unless so many are lost that the leader needs an operator's word.
+func keepersLost(o *Overview, _ time.Time) string {
+	var lost []rangemap.NodeID
+	for _, k := range o.keepers() {
+		if k.State == planner.Lost {
+			lost = append(lost, k.ID)
+		}
+	}
+	return about("keeper", lost, "the disk of %s counts as lost, and the roll may wait for it")
 }
 
 func keepersTooFew(o *Overview, _ time.Time) string {

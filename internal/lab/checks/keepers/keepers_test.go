@@ -3,6 +3,7 @@ package keepers
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -94,6 +96,16 @@ func (s *scene) idOf(n *cluster.Node) (id uint64) {
 		}
 	}
 	return id
+}
+
+func (s *scene) awaitNewID(n *cluster.Node, old ...uint64) {
+	s.t.Helper()
+	labtest.Await(s.t, func() error {
+		if id := s.idOf(n); id == 0 || slices.Contains(old, id) {
+			return fmt.Errorf("%s is empty, and has no new ID", n.Name)
+		}
+		return nil
+	})
 }
 
 func (s *scene) backUp() string {
@@ -248,6 +260,7 @@ func TestKeepersExposeMembersWhoseDisksWereAllPutBack(t *testing.T) {
 	s.timestamp()
 }
 
+//suite:steady One leader must see a node silent for 10 s before it gives that node up.
 func TestAKeeperCanBeReplacedInEachWay(t *testing.T) {
 	s := start(t, cluster.Config{})
 	emptied := s.Keepers[0]
@@ -263,13 +276,7 @@ func TestAKeeperCanBeReplacedInEachWay(t *testing.T) {
 	before := s.idOf(emptied)
 	s.must(emptied.Wipe())
 	s.revive(emptied)
-	s.awaitLog(emptied, "keeper is up")
-	labtest.Await(t, func() error {
-		if s.idOf(emptied) == before {
-			return fmt.Errorf("the empty keeper has no ID but %d", before)
-		}
-		return nil
-	})
+	s.awaitNewID(emptied, before)
 	s.awaitHolders(s.Keepers...)
 
 	id := fmt.Sprint(s.idOf(dead))
@@ -293,6 +300,39 @@ func TestAKeeperCanBeReplacedInEachWay(t *testing.T) {
 	}
 	s.operate("maintenance", "start", fmt.Sprint(s.idOf(last)))
 	s.timestamp()
+}
+
+// The old ones may only be cut off, and serve another group.
+//
+//suite:steady One leader must see a node silent for 10 s before it gives that node up.
+func TestIfEveryKeeperIsEmptiedStatusLeadsToTheRemedy(t *testing.T) {
+	s := start(t, cluster.Config{})
+	old := s.ledger().Latest.Keepers
+	for _, n := range s.Keepers {
+		s.must(n.Wipe())
+	}
+	s.revive(s.Keepers...)
+	for _, n := range s.Keepers {
+		s.awaitNewID(n, old...)
+	}
+	s.awaitPrinted("with the --switched-off that it asks for", "status")
+	labtest.Await(t, func() error {
+		remove := []string{"node", "remove", "--yes"}
+		for _, n := range s.nodes() {
+			if n.State == planner.Lost {
+				remove = append(remove, fmt.Sprint(n.ID))
+			}
+		}
+		_, err := labtest.RunNaming(t, slices.Concat(remove, s.OperatorFlags())...)
+		if _, unwell := s.run("status", "--strict"); unwell != nil {
+			return errors.Join(err, unwell)
+		}
+		return nil
+	})
+	s.awaitHolders(s.Keepers...)
+	labtest.Leader(t, s.Cluster).Kill()
+	s.timestamp()
+	labtest.Await(t, func() error { return s.Get(t.Context(), s.Keepers[0], "/readyz", nil) })
 }
 
 func TestAKeeperWithAnOldDiskSaysSo(t *testing.T) {
@@ -374,6 +414,8 @@ func TestKeepersGetNoReplicaAndHoldUpNoCollection(t *testing.T) {
 
 // The operator's word was false. A keeper that is heard lets every range serve, and this one knows
 // of a rebuild that the restore has forgotten.
+//
+//suite:steady One leader must see a node silent for 10 s before it gives that node up.
 func TestAKeeperThatKnowsOfAForgottenRebuildIsNeverHeard(t *testing.T) {
 	s := start(t, cluster.Config{Stores: 3})
 	s.awaitPrinted("HEALTHY", "status")
