@@ -38,37 +38,38 @@ type gcRecord struct {
 }
 
 // gcRecord reads the log's record. Without one, garbage collection is off.
-func (l *Leader) gcRecord() (record gcRecord, _ error) {
+func (c *collector) gcRecord() (record gcRecord, _ error) {
 	record.MaxHold = gc.DefaultPolicy.MaxHold
-	err := decodeRecord(l.record(gcKey), gcKey, &record)
+	err := decodeRecord(c.log.record(gcKey), gcKey, &record)
 	return record, err
 }
 
-func (l *Leader) loadGC() error {
-	record, err := l.gcRecord()
-	l.clearance.resolves.Store(record.HasRun)
-	if record.ClearedIn == l.fence.Generation {
-		l.clearance.cleared = record.Cleared
+func (c *collector) loadGC() error {
+	record, err := c.gcRecord()
+	c.clearance.resolves.Store(record.HasRun)
+	if record.ClearedIn == c.fence.Generation {
+		c.clearance.cleared = record.Cleared
 	}
 	return err
 }
 
 // addDefaultGC adds to the records that give a cluster its first range. Such a cluster has no old
 // versions that anyone could rely on, as an upgraded or a restored one may.
-func (l *Leader) addDefaultGC(records map[string]any) {
-	if l.FormatLevel() >= autoGCLevel && l.fence.Generation == 1 && l.member.Record(gcKey) == nil {
+func (c *collector) addDefaultGC(records map[string]any) {
+	isNew := c.fence.Generation == 1 && c.member.Record(gcKey) == nil
+	if c.log.FormatLevel() >= autoGCLevel && isNew {
 		records[gcKey] = gcRecord{Schedule: gc.Schedule{Policy: gc.DefaultPolicy}}
 	}
 }
 
 // ChangeGCPolicy commits an edit of the lifetime, or of the limit on gateways' holds.
-func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) error {
-	err := l.decide(ctx, gcKey, func() error {
-		if l.FormatLevel() < autoGCLevel {
+func (c *collector) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) error {
+	err := c.log.decide(ctx, gcKey, func() error {
+		if c.log.FormatLevel() < autoGCLevel {
 			return fmt.Errorf("%w: garbage collection runs by itself only from format level %d: "+
 				"run `meridian upgrade finalize` first", ErrRefused, autoGCLevel)
 		}
-		record, err := l.gcRecord()
+		record, err := c.gcRecord()
 		if err != nil {
 			return err
 		}
@@ -76,30 +77,30 @@ func (l *Leader) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) erro
 		if err := record.Check(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		return l.commit(map[string]any{gcKey: record})
+		return c.log.commit(map[string]any{gcKey: record})
 	})
-	return l.OnceProtected(ctx, err)
+	return c.log.OnceProtected(ctx, err)
 }
 
-func (l *Leader) gcLoop() {
+func (c *collector) gcLoop() {
 	var advancedAt time.Duration // It is 0 until this leader has advanced the schedule.
-	for machine.Sleep(l.ctx, gc.TickEvery) {
-		record, err := l.gcRecord()
-		isDue := advancedAt == 0 || l.uptime.now()-advancedAt >= record.Interval()
-		switch cleared := l.clearance.lastCleared(); {
+	for machine.Sleep(c.ctx, gc.TickEvery) {
+		record, err := c.gcRecord()
+		isDue := advancedAt == 0 || c.uptime.now()-advancedAt >= record.Interval()
+		switch cleared := c.clearance.lastCleared(); {
 		case err != nil || !record.IsOn():
 			// Nothing is logged while garbage collection is off.
-		case isDue && !l.awaitsHolds(record.Policy):
-			err = l.advanceSafePoint()
+		case isDue && !c.awaitsHolds(record.Policy):
+			err = c.advanceSafePoint()
 			if err == nil {
-				advancedAt = l.uptime.now()
+				advancedAt = c.uptime.now()
 			}
 		case cleared > record.Cleared:
-			err = l.logCleared(cleared)
-		case len(record.Samples) == 0 && l.beganAt > 0 && l.awaitsHolds(record.Policy):
+			err = c.logCleared(cleared)
+		case len(record.Samples) == 0 && c.beganAt > 0 && c.awaitsHolds(record.Policy):
 			// If every term is short, nothing would otherwise be overdue, and no alert would fire.
 			// A first sample is too young to move the safe point, so it needs no holds.
-			err = l.advanceSafePoint()
+			err = c.advanceSafePoint()
 		}
 		if err != nil {
 			slog.Debug("the GC safe point was not moved", "why", err)
@@ -108,39 +109,39 @@ func (l *Leader) gcLoop() {
 }
 
 // awaitsHolds says that this leader is too new to have heard from every gateway.
-func (l *Leader) awaitsHolds(policy gc.Policy) bool {
-	return l.uptime.now()-l.beganAt < policy.Lapse()
+func (c *collector) awaitsHolds(policy gc.Policy) bool {
+	return c.uptime.now()-c.beganAt < policy.Lapse()
 }
 
-func (l *Leader) advanceSafePoint() error {
+func (c *collector) advanceSafePoint() error {
 	// A stock node collects at the safe point, and trusts its mover to have resolved all locks.
-	hasStockNodes, err := l.someNodeLacks(protocol.SearchesLocks)
+	hasStockNodes, err := c.storage.someNodeLacks(protocol.SearchesLocks)
 	if hasStockNodes || err != nil {
 		return err
 	}
-	now, err := l.member.Timestamp(l.ctx)
+	now, err := c.member.Timestamp(c.ctx)
 	if err != nil {
 		return err
 	}
-	return l.change(l.ctx, func() error {
-		record, err := l.gcRecord()
-		points, pointsErr := l.safePoints()
+	return c.log.change(c.ctx, func() error {
+		record, err := c.gcRecord()
+		points, pointsErr := c.safePoints()
 		if err != nil || pointsErr != nil {
 			return cmp.Or(err, pointsErr)
 		}
-		sample := gc.Sample{Timestamp: now, Uptime: l.uptime.now()}
-		allowed := record.Advance(sample, l.member.OldestHold(record.Lapse()))
-		record.NoteCleared(timestamp.Timestamp(l.clearance.lastCleared()))
+		sample := gc.Sample{Timestamp: now, Uptime: c.uptime.now()}
+		allowed := record.Advance(sample, c.member.OldestHold(record.Lapse()))
+		record.NoteCleared(timestamp.Timestamp(c.clearance.lastCleared()))
 		record.HasRun = record.HasRun || allowed != 0
 		former := points.Collected
 		points.raise(uint64(allowed))
 		if points.Collected > former {
 			record.MovedTo = points.Collected
 		}
-		err = l.commit(
+		err = c.log.commit(
 			map[string]any{gcKey: record, safePointsKey: points, uptimeKey: sample.Uptime})
 		if err == nil {
-			l.clearance.resolves.Store(record.HasRun)
+			c.clearance.resolves.Store(record.HasRun)
 		}
 		return err
 	})
@@ -149,13 +150,13 @@ func (l *Leader) advanceSafePoint() error {
 // ResolvedSafePoint is SafePoint for a caller that may be a stock node, and so collect at once.
 // If one has joined since the lifetime moved the safe point, locks may be left below that. The call
 // is then refused, since a lower answer would have the safe point go back.
-func (l *Leader) ResolvedSafePoint(ctx context.Context) (uint64, error) {
-	safePoint, err := l.SafePoint(ctx)
-	if err != nil || safePoint <= l.clearance.lastCleared() {
+func (c *collector) ResolvedSafePoint(ctx context.Context) (uint64, error) {
+	safePoint, err := c.SafePoint(ctx)
+	if err != nil || safePoint <= c.clearance.lastCleared() {
 		return safePoint, err
 	}
-	record, err := l.gcRecord()
-	hasStockNodes, nodesErr := l.someNodeLacks(protocol.SearchesLocks)
+	record, err := c.gcRecord()
+	hasStockNodes, nodesErr := c.storage.someNodeLacks(protocol.SearchesLocks)
 	if err != nil || nodesErr != nil {
 		return 0, cmp.Or(err, nodesErr)
 	}
@@ -166,16 +167,16 @@ func (l *Leader) ResolvedSafePoint(ctx context.Context) (uint64, error) {
 	return safePoint, nil
 }
 
-func (l *Leader) logCleared(cleared uint64) error {
-	return l.change(l.ctx, func() error {
-		record, err := l.gcRecord()
+func (c *collector) logCleared(cleared uint64) error {
+	return c.log.change(c.ctx, func() error {
+		record, err := c.gcRecord()
 		if err != nil {
 			return err
 		}
 		record.Cleared = cleared
-		record.ClearedIn = l.fence.Generation
+		record.ClearedIn = c.fence.Generation
 		record.NoteCleared(timestamp.Timestamp(cleared))
-		return l.commit(map[string]any{gcKey: record})
+		return c.log.commit(map[string]any{gcKey: record})
 	})
 }
 
@@ -198,32 +199,32 @@ type GCState struct {
 }
 
 // GC returns the state of garbage collection.
-func (l *Leader) GC(ctx context.Context) (GCState, error) {
-	record, err := l.gcRecord()
-	cleared := l.clearance.lastCleared()
-	points, pointsErr := l.safePoints()
-	past, pastErr := pastCollectionsOf(l)
+func (c *collector) GC(ctx context.Context) (GCState, error) {
+	record, err := c.gcRecord()
+	cleared := c.clearance.lastCleared()
+	points, pointsErr := c.safePoints()
+	past, pastErr := c.pastCollections()
 	byAge := func(a, b ServiceSafePoint) int {
 		return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Service, b.Service))
 	}
 	state := GCState{
 		Policy:      record.Policy,
-		Due:         record.Due(l.uptime.now()),
+		Due:         record.Due(c.uptime.now()),
 		SafePoint:   timestamp.Timestamp(points.Collected),
 		Cleared:     timestamp.Timestamp(cleared),
 		Collected:   timestamp.Timestamp(past.reached),
-		Overdue:     record.Overdue(l.uptime.now()),
-		AwaitsHolds: l.awaitsHolds(record.Policy),
-		Gateway:     l.member.OldestHold(record.Lapse()),
+		Overdue:     record.Overdue(c.uptime.now()),
+		AwaitsHolds: c.awaitsHolds(record.Policy),
+		Gateway:     c.member.OldestHold(record.Lapse()),
 		Services:    slices.SortedFunc(maps.Values(points.Services), byAge),
 	}
 	var nodesErr error
-	state.HasStockNodes, nodesErr = l.someNodeLacks(protocol.SearchesLocks)
-	return state, l.Shown(ctx, cmp.Or(err, pointsErr, pastErr, nodesErr))
+	state.HasStockNodes, nodesErr = c.storage.someNodeLacks(protocol.SearchesLocks)
+	return state, c.log.Shown(ctx, cmp.Or(err, pointsErr, pastErr, nodesErr))
 }
 
 // GCOverdue is GCState.Overdue, without a quorum check.
-func (l *Leader) GCOverdue() time.Duration {
-	record, _ := l.gcRecord() // It was readable when the term began.
-	return record.Overdue(l.uptime.now())
+func (c *collector) GCOverdue() time.Duration {
+	record, _ := c.gcRecord() // It was readable when the term began.
+	return record.Overdue(c.uptime.now())
 }

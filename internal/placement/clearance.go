@@ -75,40 +75,40 @@ type reportedLock struct {
 }
 
 // ReportLocks takes what a storage node has found, and tells it what to collect and to search for.
-func (l *Leader) ReportLocks(
+func (c *collector) ReportLocks(
 	ctx context.Context, report protocol.LockReport,
 ) (protocol.Clearance, error) {
-	points, err := l.safePoints()
+	points, err := c.safePoints()
 	if err != nil {
-		return protocol.Clearance{}, l.Confirmed(ctx, err)
+		return protocol.Clearance{}, c.log.Confirmed(ctx, err)
 	}
-	if err := l.awaitShownSaved(ctx); err != nil {
+	if err := c.log.awaitShownSaved(ctx); err != nil {
 		return protocol.Clearance{}, err
 	}
-	if report.Generation != 0 && report.Generation != l.fence.Generation {
+	if report.Generation != 0 && report.Generation != c.fence.Generation {
 		report = protocol.LockReport{Node: report.Node} // The answer has the node start again.
 	}
-	spans, unmatched, err := l.searchedSpans(trust.CallerFrom(ctx), report)
+	spans, unmatched, err := c.searchedSpans(trust.CallerFrom(ctx), report)
 	if err != nil {
-		return protocol.Clearance{}, l.Confirmed(ctx, err)
+		return protocol.Clearance{}, c.log.Confirmed(ctx, err)
 	}
 	if points.mayLackHolds {
 		// Even the last safe point may be from an entry that the old group never committed.
-		return protocol.Clearance{}, l.Confirm(ctx)
+		return protocol.Clearance{}, c.log.Confirm(ctx)
 	}
-	answer := l.clearance.note(report, spans, l.rolledSafePoint(points.Collected), l.now())
+	answer := c.clearance.note(report, spans, c.rolledSafePoint(points.Collected), c.now())
 	answer.Unmatched = unmatched
-	answer.Resolves = l.clearance.resolves.Load()
-	answer.KeepFrom, err = l.oldestNeededOutcome(report)
-	return answer, l.Confirmed(ctx, err)
+	answer.Resolves = c.clearance.resolves.Load()
+	answer.KeepFrom, err = c.oldestNeededOutcome(report)
+	return answer, c.log.Confirmed(ctx, err)
 }
 
 // oldestNeededOutcome notes a report, and returns the start of the oldest transaction of which any
 // node that may return can have a lock. A node that has not told this leader can have any.
-func (l *Leader) oldestNeededOutcome(report protocol.LockReport) (uint64, error) {
+func (c *collector) oldestNeededOutcome(report protocol.LockReport) (uint64, error) {
 	oldest := uint64(math.MaxUint64)
-	err := l.besideLookups(func(*rangemap.Map) error {
-		for id, node := range l.nodes {
+	err := c.storage.besideLookups(func(*rangemap.Map) error {
+		for id, node := range c.nodes {
 			if uint64(id) == report.Node && report.NeedsFrom != 0 {
 				node.NeedsOutcomesFrom.Store(report.NeedsFrom)
 			}
@@ -124,12 +124,12 @@ func (l *Leader) oldestNeededOutcome(report protocol.LockReport) (uint64, error)
 
 // searchedSpans looks up the bounds of a report's ranges. A node is believed only about ranges of
 // which it has a replica.
-func (l *Leader) searchedSpans(
+func (c *collector) searchedSpans(
 	caller trust.Caller, report protocol.LockReport,
 ) (spans []span, unmatched []uint64, err error) {
 	id := rangemap.NodeID(report.Node)
-	err = l.besideLookups(func(m *rangemap.Map) error {
-		node := l.nodes[id]
+	err = c.storage.besideLookups(func(m *rangemap.Map) error {
+		node := c.nodes[id]
 		if node == nil {
 			return registry.NoSuchNode(id)
 		}
@@ -219,7 +219,7 @@ type GCHold struct {
 }
 
 // GCHold returns nil unless the search for locks has been held up for a while.
-func (l *Leader) GCHold() *GCHold { return l.clearance.hold(l.now()) }
+func (c *collector) GCHold() *GCHold { return c.clearance.hold(c.now()) }
 
 func (c *clearance) hold(now time.Duration) *GCHold {
 	c.mu.Lock()

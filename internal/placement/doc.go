@@ -20,6 +20,9 @@
 // has to be reset. A call that is still running then fails with [ErrNotLeader], and cannot affect
 // the next term.
 //
+// Two of its parts are types of their own, which see little of the rest: the routeReader, and the
+// collector of garbage.
+//
 // # Where state is kept
 //
 // What an operator decided, or a client was promised, is in the consensus log: node records, the
