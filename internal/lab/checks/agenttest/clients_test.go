@@ -30,6 +30,8 @@ type staged struct {
 	id     atomic.Uint64
 	// setBack is subtracted from each timestamp.
 	setBack atomic.Uint64
+	// lastGiven is the first timestamp of the latest run.
+	lastGiven atomic.Uint64
 	// calls and taken count what the agent has asked for, and stuck its lookups that wait.
 	calls, taken, stuck atomic.Int64
 	stop                func()
@@ -67,6 +69,7 @@ func (s *staged) Timestamps(ctx context.Context, count int) (client.Timestamp, e
 	s.calls.Add(1)
 	s.taken.Add(int64(count))
 	first, err := s.Oracle.Timestamps(ctx, count)
+	s.lastGiven.Store(uint64(first))
 	return first - client.Timestamp(s.setBack.Load()), err
 }
 
@@ -101,7 +104,9 @@ func withStagedAgent(t *testing.T, test func(*testing.T, *staged, *driver)) {
 		s := newStaged(t)
 		s.start(t)
 		d := startDriver(t, language, s.socket)
-		d.must("timestamps", 1, patience)
+		if got := d.must("timestamps", 1, patience); got != fmt.Sprint(s.lastGiven.Load()) {
+			t.Fatalf("the cluster gave %d, and the client %s", s.lastGiven.Load(), got)
+		}
 		test(t, s, d)
 	})
 }
