@@ -42,3 +42,13 @@ A node of an earlier Meridian cluster [says so itself](bugs/init-takes-over-meri
 A first range that looks unused has a route at once, as under PD, even if its node is refused afterwards.
 
 **Tests.** `origin_test.go` in `internal/placement` and in `groupsim`, with their mutants, `TestAFloorIsReadAsPeopleTypeIt`, and `TestANewClusterBeginsAboveAnotherOracle`.
+
+## What no vetting can know
+
+Three cases remain, and each was weighed again. In all of them the coordinator hears exactly what it would hear from a sound cutover, so they are assumptions in the promises.
+
+| case | what could be done | why it is not |
+|---|---|---|
+| No floor, and a node that tells no timestamp counts no range until it has been given one, or has one range that was never split | Refuse every node that tells no timestamp, or whose first range has keys | An empty TiKV says the same, and so do made-up nodes. Neither could begin a new database without a flag. |
+| A floor below the data, on a node that shares a range with an accepted one | Demand that its data be below the floor | A node that was down during the cutover gets new writes from its peers before its first heartbeat. |
+| A transaction that runs through the cutover | Nothing | It has its timestamp from the old oracle, and never calls this one before it reads. |

@@ -17,11 +17,11 @@
 **Cost, and what is left.**
 
 - A target that takes no copy from anyone costs each waiting range one transfer of its lead in 35 minutes, and that try lasts twice as long.
-- Each range finds the fault for itself. In the simulator, 300 ranges took 25 to 29 minutes to repair, and 44 to 49 to drain.
+- At first each range found the fault for itself, and 120 ranges took 1,260 s to repair in the simulator. Now a sender whose copy another could make is passed over at once for that target, for 35 minutes, and they take 363 s. The first copies still wait.
 - A link that drops large packets accepts the copy, and its first four stalls count as progress (internal/store/gain.go). That is the 153 s, and it delays the choice of another target too.
-- Nothing remembers the link, and `status` does not name it. Balance or a rule may later return the lead to that node.
+- `status` does not name the link. Balance or a rule may later return the lead to that node.
 - If further targets exist, they are tried first. A leader that can send to none of many may thus keep the lead.
 
 **Tests.** `TestALinkThatStopsOnlyCopiesStopsNoDrainAndNoRepair` and `TestATargetThatTakesNoCopySeldomMovesTheLead`, with the placement simulator's `sever --copies`, and a mutant for each.
 
-**A gap that is open.** An independent check of the fix, by a model, showed in 2 runs of 2 that under `--leader-zones a` the repair still retried the same sender after 180 s. By reading, a voter that the rule bars from leading is never tried. No fix was attempted, and it has no marked test.
+**A gap that was found later.** An independent check of the fix, by a model, showed in 2 runs of 2 that under `--leader-zones a` the repair still retried the same sender after 180 s. A voter that the rule bars from leading was never tried. Now it is, for a repair: `TestABarredZoneSendsARepairThatTheLeaderCannot`.

@@ -56,8 +56,12 @@ func (p *Planner) shouldTryOtherSender(r *rangemap.Range, t *task) bool {
 		return false
 	}
 	next := p.bestNextLeader(r)
-	return next != nil && !next.overdue && !p.wouldLoseReplica(r, next) &&
-		p.rules.at(r.Start).standingOf(next) == fitToLead
+	if next == nil || next.overdue || p.wouldLoseReplica(r, next) {
+		return false
+	}
+	// A lost replica is worth a leader in a barred zone, which passes the lead back afterwards.
+	standing := p.rules.at(r.Start).standingOf(next)
+	return standing == fitToLead || (standing == fitButBarred && m.Reason.Cause.urgent())
 }
 
 // giveUpOrChangeSender is for a copy that has run out of time. If a change has not helped,

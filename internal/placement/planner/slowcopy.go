@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +38,18 @@ type copySpeed struct {
 	sent, received copyRecord
 	// earned is how many more than largeCopies it may run at once.
 	earned int
+	// blocked has the targets that took another sender's copy after this node's had stalled, and
+	// until when that is remembered.
+	blocked map[rangemap.NodeID]time.Duration
+}
+
+// noteBlocked does not renew its memory, so that a link which has been mended is tried again.
+func (c *copySpeed) noteBlocked(target rangemap.NodeID, now time.Duration) {
+	maps.DeleteFunc(c.blocked, func(_ rangemap.NodeID, at time.Duration) bool { return at <= now })
+	if c.blocked == nil {
+		c.blocked = map[rangemap.NodeID]time.Duration{}
+	}
+	c.blocked[target] = cmp.Or(c.blocked[target], now+pinFor)
 }
 
 // copyWindow is how many copies a node may send at once, or receive. Many copies only help a node

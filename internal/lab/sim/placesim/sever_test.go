@@ -45,6 +45,31 @@ func TestALinkThatStopsOnlyCopiesStopsNoDrainAndNoRepair(t *testing.T) {
 	}
 }
 
+// Each of the 40 ranges that node 1 leads used to wait for its own copy to stall.
+func TestOnlyTheFirstCopiesWaitAtALinkThatStopsThem(t *testing.T) {
+	playClean(t, 1, `cluster --nodes 3 --racks 3 --ranges 120 --uneven 0 --load 0
+		set --repair-wait 10s --rack-wait 10s --paused
+		add --new-racks 1
+		sever --node 1,4 --copies
+		kill --node 3
+		run 5s
+		set
+		expect repaired --within 8m`)
+}
+
+func TestABarredZoneSendsARepairThatTheLeaderCannot(t *testing.T) {
+	playClean(t, 1, `cluster --nodes 3 --racks 3 --zones 3 --ranges 1 --uneven 0 --load 0
+		rule --leader-zones z1
+		add --new-racks 1
+		run 1m
+		sever --node 1,4 --copies
+		kill --node 3
+		set --zone-wait 10s
+		expect repaired --within 30m
+		run 1m
+		expect still --for 1h`)
+}
+
 func TestATargetThatTakesNoCopySeldomMovesTheLead(t *testing.T) {
 	w := play(t, 1, threeAndASpare)
 	w.then(t, "sicken --node 4 --stalled\nkill --node 3\nrun 1m")
