@@ -28,6 +28,20 @@ It took three tries.
 A node says in its heartbeat how many copies it can run. Nodes of 0.2.0 and of PD's protocol say nothing, and keep four. A list of over 16 inherited copies is left out, because
 a leader of 0.2.0 would read only the first 16. The new leader then takes that node's budget to be in use, for the few seconds that small copies last.
 
+## On real processes
+
+This is `meridian-lab bench repair --stores 12 --racks 6 --faults rack --budgets on --rate 50`, which loses 14.4 GB and has a bound of 18 s. The cluster had ten cores of a
+crowded machine, at a raised priority. Each row is one run, with every balance checked. The last column is noisy: with no fault it varied from 0.7 to 2.2.
+
+| ranges | times the bound before, with a quarter of a core for each node | now | copies at once | transfers' p99, times the quiet one |
+|---|---|---|---|---|
+| 96 MB | 1.17 | 1.27 | 40 | 1.6 |
+| 16 MB | 1.34 | 1.22 | 212 | 1.8 |
+| 4 MB | 4.9 | 1.43 | 640 | 4.2 |
+
+The goals were 1.25 and 2. A move costs the nodes about 20 ms of processor time in all, with a flat profile: three changes of membership, a connection, and the notaries' rounds. So
+with a quarter of a core each, ten nodes made only 109 moves a second, where 4 MB ranges need 200. That took 1.8 times the bound.
+
 ## The slow first seconds
 
 They are the throttle's. Copies begin at half their rate, which costs about 0.6 s. And if clients' latency rises by 40%, as it does on crowded cores, a trial runs the copies at an eighth

@@ -2,7 +2,8 @@
 
 **Summary.** After `ScatterRegion`, six nodes led 106, 49, 44, 0, 0 and 0 of 200 new ranges, and ten minutes later those began to merge again. Now
 such ranges form a *deal*, which the planner evens out by count and keeps from merging. In the simulator, 200 parts beside 600 other ranges are within a tenth of even in
-under a minute, and again after a node's restart, after new nodes, and through a failover every 7 s.
+under a minute, and again after a node's restart, after new nodes, and through a failover every 7 s. On six real nodes under a light load, the command split and dealt 200 parts in 17 s: each node
+had 100 replicas, and 33 or 34 leaders (one run).
 
 ## Why it failed
 
