@@ -15,6 +15,10 @@ const (
 	// target's ordinary lookups and heartbeats nearly twice over.
 	leastShare = 0.05
 	mostShare  = 0.6
+	// startingShare is the least while gateways wait to start, since those get no timestamps at
+	// all. At the peak every sample is late, and under leastShare the target's fleet took 10 s. With
+	// this it takes 5 s, and more gains nothing (journal/fleet-start.md).
+	startingShare = 0.25
 	// leastCores keeps a small or crowded machine from starving its storage nodes.
 	leastCores = 0.25
 
@@ -64,7 +68,11 @@ func (g *Gate) adapt(bounds budgetBounds, lateBy time.Duration) (pause time.Dura
 	default:
 		g.cores -= bounds.most / growthSamples / 4
 	}
-	g.cores = min(max(g.cores, bounds.least), bounds.most)
+	least := bounds.least
+	if g.queue.classes[Handshakes].cost+g.queue.classes[Admissions].cost > 0 {
+		least = max(least, bounds.most*startingShare/mostShare)
+	}
+	g.cores = min(max(g.cores, least), bounds.most)
 	if isUsedUp || g.cores > bounds.least {
 		return sampleEvery
 	}

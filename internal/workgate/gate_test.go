@@ -145,3 +145,15 @@ func TestTheBudgetGrowsOnlyWhileItIsUsedUpAndTheProcessIsOnTime(t *testing.T) {
 	expect("the load has gone", growthSamples, true, 0, bounds.most)
 	expect("the storm", 4*growthSamples, false, 0, bounds.least)
 }
+
+func TestALateProcessKeepsMoreOfItsBudgetWhileGatewaysWaitToStart(t *testing.T) {
+	bounds := budgetBounds{least: 0.5, most: 6}
+	for class, want := range map[Class]float64{Lookups: 0.5, Admissions: 2.5, Handshakes: 2.5} {
+		g := New(bounds.least)
+		g.queue.add(parked{Work: Work{Class: class, Cost: AdmissionCost}})
+		g.adapt(bounds, time.Second)
+		if g.cores != want {
+			t.Errorf("while %v wait, the budget is %v cores", class, g.cores)
+		}
+	}
+}

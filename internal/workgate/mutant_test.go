@@ -11,6 +11,8 @@ func TestMutantsOfTheGateAreCaught(t *testing.T) {
 		"no budget": {"TestTheBudget", "gate.go", "g.tokens -= work.Cost", "", "the shares are"},
 		"a late process keeps its budget": {"TestTheBudgetGrows", "budget.go",
 			"case lateBy > tooLate:", "case false:", "after a few late samples"},
+		"a starting fleet gets the least budget": {"TestALateProcess", "budget.go",
+			"[Admissions].cost > 0", "[Admissions].cost < 0", "the budget is 0.5"},
 		"no weights": {"TestTheBudget", "queue.go",
 			"weights[work.Class])", "weights[0])", "the shares are"},
 		"identities multiply a class's share": {"TestTheBudget", "queue.go",
