@@ -12,8 +12,13 @@ import (
 	"github.com/ledgerline/meridian/client/revoked"
 )
 
-// AnswerTime is the longest that one frontend is waited for. It leaves room for an endorsement.
-const AnswerTime = 2 * revoked.EndorseTime
+const (
+	// AnswerTime is the longest that one frontend is waited for. It leaves room for an endorsement.
+	AnswerTime = 2 * revoked.EndorseTime
+	// linger is 20 ms. In a fleet's start, a write for each message cost the servers as much as all
+	// the admissions' cryptography (journal/fleet-start.md).
+	linger = AnswerTime / 150
+)
 
 // Writer sends messages for many goroutines. Those that come during a write share the next one.
 type Writer struct {
@@ -25,6 +30,8 @@ type Writer struct {
 	mu        sync.Mutex
 	waiting   []byte
 	isWriting bool
+	// timer is set while queued messages linger.
+	timer *time.Timer
 }
 
 // Send may block for as long as the other end goes on reading slowly. A failure closes the
@@ -32,9 +39,38 @@ type Writer struct {
 func (w *Writer) Send(m admission.Message) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.add(m)
+	w.flush()
+}
+
+// Queue is Send for a message that others are likely to follow. It leaves with the next Send, or
+// after the linger (Nagle's algorithm, with a timer). It does not block.
+func (w *Writer) Queue(m admission.Message) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.add(m)
+	if w.timer != nil {
+		return
+	}
+	w.timer = time.AfterFunc(linger, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.flush()
+	})
+}
+
+func (w *Writer) add(m admission.Message) {
 	before := len(w.waiting)
 	w.waiting = m.Append(w.waiting)
 	w.charge(len(w.waiting) - before)
+}
+
+// flush needs the lock, and releases it during each write.
+func (w *Writer) flush() {
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
 	for !w.isWriting && len(w.waiting) > 0 {
 		batch := w.waiting
 		w.waiting = nil
@@ -140,9 +176,13 @@ func (c *Conn) Apply(
 	number := c.number
 	c.open[number] = openApplication{take, finished}
 	c.setIdleDeadline()
+	send := c.out.Send
+	if len(c.open) > 1 {
+		send = c.out.Queue
+	}
 	c.mu.Unlock()
 	defer c.forget(number)
-	c.out.Send(admission.Message{
+	send(admission.Message{
 		Kind: admission.Applied, Number: number, Text: request.Encode(), Body: signed,
 	})
 	select {

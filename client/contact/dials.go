@@ -24,12 +24,15 @@ const (
 	// idleTime keeps a connection for the relays that a gateway chooses from its first roster.
 	idleTime = fastlane.RetryAfter
 	// A dial is late after hedgeAfter, or after minPatience once it has its TCP connection. When
-	// the server has been heard, it has half to all of queuedPatience for each dial that there is.
+	// the server has been heard, it has half to all of queuedPatience, times the square of the
+	// number of dials. Two seeds that both have queues are hardly both lying.
 	hedgeAfter     = fastlane.RetryAfter / 4
 	minPatience    = 2 * hedgeAfter
 	queuedPatience = fastlane.ConnectTime
-	// dialTime is above the 10 s for which a frontend keeps a handshake in its queue.
-	dialTime = 3 * fastlane.ConnectTime
+	// dialTime is above the 17 s for which a frontend keeps an applicant's handshake in its queue.
+	dialTime = 5 * fastlane.ConnectTime
+	// applyTime is for all answers to an application.
+	applyTime = 3 * fastlane.ConnectTime
 )
 
 // dial is a connection that is being opened. The Wallet's lock guards it.
@@ -127,7 +130,8 @@ func (w *Wallet) noteProgress(d *dial, isHeard bool) {
 	defer w.mu.Unlock()
 	patience := minPatience
 	if isHeard {
-		patience = time.Duration(len(w.dials)) * (queuedPatience - rand.N(queuedPatience/2))
+		dials := time.Duration(len(w.dials))
+		patience = dials * dials * (queuedPatience - rand.N(queuedPatience/2))
 	}
 	d.lateAt = d.beganAt.Add(patience)
 	if d.isLate {

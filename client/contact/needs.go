@@ -185,7 +185,7 @@ func (w *Wallet) send(a *application) {
 	if request.Nonce != "" {
 		patience += revoked.EndorseTime
 	}
-	ctx, cancel := context.WithTimeout(w.life, dialTime)
+	ctx, cancel := context.WithTimeout(w.life, applyTime)
 	defer cancel()
 	late := time.AfterFunc(patience, func() {
 		outwaitOwnLag(ctx)

@@ -126,7 +126,13 @@ func (d *Desk) begin(life context.Context, from *caller, m admission.Message) {
 		if err != nil {
 			finished.Body = []byte(err.Error())
 		}
-		from.out.Send(finished)
+		from.mu.Lock()
+		send := from.out.Send
+		if err == nil && len(from.open) > 0 {
+			send = from.out.Queue // A refusal is sent at once, which slows a caller that floods.
+		}
+		from.mu.Unlock()
+		send(finished)
 	}
 	request, err := admission.ParseRequest(m.Text)
 	if err != nil {
@@ -193,7 +199,7 @@ func (d *Desk) answer(
 		return err
 	}
 	send := func(kind admission.Kind, addr string, body []byte) {
-		from.out.Send(admission.Message{Kind: kind, Number: m.Number, Text: addr, Body: body})
+		from.out.Queue(admission.Message{Kind: kind, Number: m.Number, Text: addr, Body: body})
 	}
 	// A member is endorsed by itself, but a relay only stands for the members behind it.
 	var passedOn admission.Request

@@ -7,6 +7,7 @@ package port
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
 	"github.com/ledgerline/meridian/internal/workgate"
@@ -23,12 +24,17 @@ const (
 type applicants struct {
 	gate   *workgate.Gate
 	places chan struct{}
+	// extraTime is how much longer than others an applicant may wait. One that is refused only
+	// dials again, which costs both sides more than its place does.
+	extraTime time.Duration
 }
 
 // GateApplicants makes the handshakes that offer admission.Hint wait at a gate. Call it before
 // Serve.
 func (p *Port) GateApplicants(gate *workgate.Gate) {
-	p.applicants = &applicants{gate: gate, places: make(chan struct{}, applicantsAtGate)}
+	p.applicants = &applicants{
+		gate: gate, places: make(chan struct{}, applicantsAtGate), extraTime: setupTimeout,
+	}
 }
 
 // enter returns nil once a handshake may begin. It tells a caller that has to wait.

@@ -65,6 +65,7 @@ func TestAnApplicantWaitsAtTheGateAndIsToldSo(t *testing.T) {
 	for len(p.applicants.places) < applicantsAtGate {
 		p.applicants.places <- struct{}{}
 	}
+	p.applicants.extraTime = timeToFinish // It may not wait at all.
 	if _, err := apply(0); !errors.Is(err, errNoTurn) {
 		t.Errorf("a handshake that finds no place ends with %v", err)
 	}

@@ -93,9 +93,14 @@ func (c *handshakeConn) begin(hints []string) error {
 	c.claim.isMember = slices.Contains(hints, memberHint)
 	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
 	deadline := c.claim.deadline
+	isApplicant := c.applicants != nil && slices.Contains(hints, admission.Hint)
+	if isApplicant {
+		deadline = deadline.Add(c.applicants.extraTime)
+		_ = c.SetDeadline(deadline) // It fails only if the connection is closed.
+	}
 	c.claim.deadline = deadline.Add(-timeToFinish)
 	var err error
-	if c.applicants != nil && slices.Contains(hints, admission.Hint) {
+	if isApplicant {
 		err = c.applicants.enter(c)
 	}
 	if err == nil && !c.claim.isMember && !slices.Contains(hints, staffHint) {

@@ -224,7 +224,7 @@ func (p *Port) setUp(tcp *accountedConn) error {
 		}
 		return err
 	}
-	return l.deliver(conn, deadline)
+	return l.deliver(conn, time.Now().Add(max(time.Until(deadline), timeToFinish)))
 }
 
 // WantsTLS is what a port with an identity answers to plaintext. Clients recognise it by the words
