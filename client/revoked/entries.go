@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/meridian/client/holder"
+	"github.com/ledgerline/meridian/client/statement"
 )
 
 // IssuerTagBytes is how much of the digest of an issuer's name an entry has.
@@ -39,13 +40,21 @@ func IsMember(cert *x509.Certificate) bool {
 // entries are the ways in which a list can name a certificate.
 type entries struct{ issued, serial, holder string }
 
+// knownEntries saves a twentieth of a gateway's start, which asks about each frontend many times.
+var knownEntries statement.Memo[*x509.Certificate, entries]
+
 func entriesOf(cert *x509.Certificate) entries {
+	if known, ok := knownEntries.Get(cert); ok {
+		return known
+	}
 	serial := SerialEntry(cert.SerialNumber, "")
-	return entries{
+	e := entries{
 		issued: serial + "@" + IssuerTag(cert.RawIssuer),
 		serial: serial,
 		holder: holder.Of(cert).String(),
 	}
+	knownEntries.Put(cert, e)
+	return e
 }
 
 func (e entries) areIn(list map[string]bool) bool {
