@@ -149,6 +149,14 @@ func (i *Issuer) ReadOpen(f Frame, now time.Time) (OpenRequest, error) {
 	return r, nil
 }
 
+// BlobIn returns the ticket's blob in an Open, which is not checked, or nil if that is too short.
+func BlobIn(open Frame) []byte {
+	if len(open.Body) < nonceSize+tagSize {
+		return nil
+	}
+	return open.Body[nonceSize : len(open.Body)-tagSize]
+}
+
 // Accept makes the frontend's end of the session, and encodes the Opened in p. The nonce must have
 // been drawn for this call.
 func (r *OpenRequest) Accept(p *Packet, id uint64, own Nonce, terms Terms) (*Session, []byte) {

@@ -33,6 +33,7 @@ type ticketDesk struct {
 	// queuedCheckIns counts them by the bucket of their identity.
 	queuedCheckIns [buckets]atomic.Int32
 	packet         fastlane.Packet
+	repeats        ticketed.Repeats
 }
 
 // envelope is a datagram without its body. It has no pointer, so the collector skips the queues.
@@ -185,12 +186,18 @@ func (d *ticketDesk) open(l *letter) {
 	if issuer == nil || !t.isOpen.Load() {
 		return // Gone would have the gateway give up a ticket that may be good in a moment.
 	}
+	// Without TLS all gateways have one ticket, and may share an address.
+	if issuer.secret != nil && d.repeats.IsRepeat(l.frame(), l.from.AddrPort(), len(d.opens)) {
+		return
+	}
 	t.called = l.called.Source()
 	answer, isOpened := t.door.Open(&d.packet, issuer.Issuer, ticketed.Open{
 		Frame: l.frame(), From: l.from.AddrPort(), Nonce: fastlane.NewNonce(),
 		Now: t.frontend.config.Machine.Now(), Wall: time.Now(), Offer: t.offer(issuer.cluster),
 	})
-	if !isOpened {
+	if isOpened {
+		d.repeats.NoteAnswered(len(d.opens))
+	} else {
 		t.frontend.loops[0].counters.refused.Add(1)
 	}
 	if answer != nil {
