@@ -60,6 +60,8 @@ type keeper struct {
 	areOpensInVain bool
 	// hasLastBounced says that the last Open has found nobody there, so that its flow is sound.
 	hasLastBounced bool
+	// isFrontendStopping says that the last ticketed session has ended with a Notice of that.
+	isFrontendStopping bool
 	// hasOpened says that the link has had a session, and wasTicketed what kind the last one was.
 	hasOpened, wasTicketed bool
 
@@ -224,8 +226,7 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 		s.probe()
 	}
 	if k.ticket != nil {
-		isAside := k.tries == firstTryAside || k.tries%asideEvery == firstTryConnect
-		isAside = isAside && !k.hasLastBounced
+		isAside := k.suspectsFlow()
 		k.hasLastBounced = false
 		// A goroutine can wait for long in a busy process, and the try would then fail unsent.
 		if _, err := netip.ParseAddrPort(l.Addr); err == nil && !isAside {
@@ -254,6 +255,19 @@ func (k *keeper) try(now time.Time, isTroubled bool) {
 	k.tries++
 	k.tryAt = now.Add(gap)
 	l.wakeBy(k.tryAt)
+}
+
+// suspectsFlow says whether the next try should also use a new socket.
+func (k *keeper) suspectsFlow() bool {
+	if k.hasLastBounced {
+		return false
+	}
+	if k.isFrontendStopping {
+		// Its successor takes a second to start, and to answer the fleet.
+		return k.tries > 2*asideEvery && k.tries%asideEvery == firstTryConnect
+	}
+	// A first Open that is late has probably met a fleet's start.
+	return (k.tries == firstTryAside && k.hasOpened) || k.tries%asideEvery == firstTryConnect
 }
 
 // seekConnection begins an attempt to connect if one is wanted and due, and gives up one that is no
@@ -323,6 +337,7 @@ func (k *keeper) dropTicketed(why error) {
 	if why == errNoRoster {
 		k.shunsTicketsUntil = time.Now().Add(calmFactor * maxRosterDelay)
 	}
+	k.isFrontendStopping = why == errStopping
 	k.ticketed.endFor(why)
 	k.ticketed = nil
 	k.wasTicketed = k.link.connected.Load() == nil
@@ -353,6 +368,7 @@ func (k *keeper) ticketedOpened(s *CallerSession, refusal error) {
 	k.ticketed = s
 	k.hasOpened = true
 	k.wasTicketed = true
+	k.isFrontendStopping = false
 	k.hasLastBounced = false
 	k.troubledAt = time.Time{}
 	l.publish(s, nil)

@@ -248,9 +248,9 @@ func (l *Link) newTicketed(session *Session, o opening) *CallerSession {
 }
 
 func (l *Link) admitTicketed(s *CallerSession, cluster uint64) {
-	// The frontend keeps a session only briefly until it has heard from it, and admission may take
-	// seconds.
-	s.ping()
+	// The frontend keeps a session only briefly until it has heard from it. Usually the first
+	// CheckIn follows at once, but admission may take seconds.
+	defer time.AfterFunc(minProbeWait, s.ping).Stop()
 	s.LocalHost = l.caller.localHostFor(s.To)
 	l.keeper.ticketedOpened(s, l.admit(l.life, s, cluster))
 }
