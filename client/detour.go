@@ -46,6 +46,11 @@ const (
 	maxFollowedRelays = 8
 	// relaysPause is the most time between two requests for the list of relays meanwhile.
 	relaysPause = 5 * time.Second
+	// relayMemory keeps a relay that the members no longer name. It may be restarting, just as the
+	// Router loses the members.
+	relayMemory = 10 * membersTimeout
+	// maxRelays bounds what lists that come through relays can add.
+	maxRelays = 1024
 )
 
 // detours is what a Router knows of the relays.
@@ -54,20 +59,23 @@ type detours struct {
 	areBarred func() bool
 	// inSession is nil there too. See Client.relaysInSession.
 	inSession func() []string
+	// isCut is nil there too. See Client.isCutFromMembers.
+	isCut func() bool
 
 	mu sync.Mutex
-	// relays are in random order, so that Routers spread over them.
+	// relays are in random order, so that Routers spread over them. Those that the latest list has
+	// left out come last.
 	relays []string
-	// named are those of them that a member has named in answer to watchMembers.
-	named []string
-	// listed is the last argument of hearListed, which was called at listedAt.
-	listed   []string
+	// namedAt says when a member has last named each.
+	namedAt map[string]time.Time
+	// listedAt is when a member's roster last came.
 	listedAt time.Time
 	// inUse is the detour that gave the last route. It is empty if that came directly.
 	inUse string
 	// waitingSince is when the first lookup since the last route was sent, or zero.
 	waitingSince time.Time
-	// The search has made tries so far, the last at triedAt, and triesInVain since the last route.
+	// The search has made tries so far, and triesInVain since the last route. One was last due at
+	// triedAt.
 	tries, triesInVain int
 	triedAt            time.Time
 	// directTriedAt is when a lookup last asked the members before the detour in use.
@@ -78,55 +86,52 @@ func (d *detours) isBarred() bool { return d.areBarred != nil && d.areBarred() }
 
 func isDetour(addr string) bool { return strings.HasPrefix(addr, detourPrefix) }
 
-// hear takes a member's relaysHeader. An empty one changes nothing, since that member may have just
-// started.
-func (d *detours) hear(header string) {
-	relays := parseRelays(header)
-	if len(relays) == 0 {
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.named = relays
-	d.use(nil)
-}
+// hear takes a member's relaysHeader.
+func (d *detours) hear(header string) { d.take(parseRelays(header), true) }
 
-// hearListed is hear for the relays in a member's roster, which seldom change.
+// hearListed is hear for the relays in a member's roster.
 func (d *detours) hearListed(relays []string) {
+	d.take(relays, true)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.listedAt = time.Now()
-	if len(relays) == 0 || slices.Equal(relays, d.listed) {
-		return
-	}
-	d.listed = slices.Clone(relays)
-	isUnusable := func(addr string) bool { return addr == "" || !isBareHost(addr) }
-	d.named = slices.DeleteFunc(slices.Clone(relays), isUnusable)
-	d.use(nil)
 }
 
-// hearThroughRelay drops no relay that a member has named directly. A stolen relay could bring the
-// list of a member that has just not heard the honest ones, and then withhold all others.
-func (d *detours) hearThroughRelay(header string) {
+// take adds the relays that a member has named. An empty list drops none, since that member may
+// have just started. Nor does one that has come through a relay: a thief could bring the list of a
+// member that has just not heard the honest ones, and then withhold all others.
+func (d *detours) take(named []string, isDirect bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.use(parseRelays(header))
-}
-
-// use sets the relays to the named ones and more. The lock must be held.
-func (d *detours) use(more []string) {
-	relays := slices.Concat(d.named, more)
-	slices.Sort(relays)
-	relays = slices.Compact(relays)
-	if !slices.Equal(relays, slices.Sorted(slices.Values(d.relays))) {
-		rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-		d.relays = relays
+	now := time.Now()
+	if d.namedAt == nil {
+		d.namedAt = map[string]time.Time{}
+	}
+	for _, relay := range named {
+		if _, isKnown := d.namedAt[relay]; !isKnown {
+			if relay == "" || !isBareHost(relay) || (!isDirect && len(d.relays) >= maxRelays) {
+				continue
+			}
+			d.relays = slices.Insert(d.relays, rand.N(len(d.relays)+1), relay)
+		}
+		d.namedAt[relay] = now
+	}
+	slices.SortStableFunc(d.relays, func(a, b string) int {
+		return d.namedAt[b].Compare(d.namedAt[a])
+	})
+	for isDirect && len(named) > 0 && len(d.relays) > 0 {
+		last := d.relays[len(d.relays)-1]
+		if now.Sub(d.namedAt[last]) < relayMemory {
+			break
+		}
+		delete(d.namedAt, last)
+		d.relays = d.relays[:len(d.relays)-1]
 	}
 }
 
 func parseRelays(header string) (relays []string) {
 	for escaped := range strings.SplitSeq(header, ",") {
-		if addr, err := url.QueryUnescape(escaped); err == nil && addr != "" && isBareHost(addr) {
+		if addr, err := url.QueryUnescape(escaped); err == nil && addr != "" {
 			relays = append(relays, addr)
 		}
 	}
@@ -154,9 +159,7 @@ func (r *Router) watchRelays(ctx context.Context) {
 	}
 }
 
-// askForRelays takes no list that lacks the relay which brought it, as that of a member which has
-// just started may. That relay could be the only one in reach. A seed is never forgotten, and may
-// be listed by another name.
+// askForRelays says whether a member has answered through a relay.
 func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
@@ -165,13 +168,11 @@ func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
 		return false
 	}
 	answer.Body.Close()
-	header := answer.Header.Get(relaysHeader)
-	isListed := slices.Contains(strings.Split(header, ","), url.QueryEscape(relay))
-	isKept := isListed || (header != "" && slices.Contains(r.seeds, relay))
-	if !isKept || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
+	relays := parseRelays(answer.Header.Get(relaysHeader))
+	if len(relays) == 0 || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
 		return false
 	}
-	r.detours.hearThroughRelay(header)
+	r.detours.take(relays, false)
 	return true
 }
 
@@ -217,7 +218,11 @@ func (d *detours) addTo(order []string) []string {
 
 // search is called by lookups that wait. It returns a detour if one is due to be tried.
 func (d *detours) search() (addr string, isDue bool) {
-	if d.isBarred() || !d.claimTry() {
+	if d.isBarred() {
+		return "", false
+	}
+	isDue, isStalled := d.claimTry()
+	if !isDue || (!isStalled && (d.isCut == nil || !d.isCut())) {
 		return "", false
 	}
 	var unlisted []string
@@ -236,20 +241,21 @@ func (d *detours) search() (addr string, isDue bool) {
 	return detourPrefix + relays[d.tries%len(relays)], true
 }
 
-// claimTry says whether a try is due, and if so starts the pause before the next.
-func (d *detours) claimTry() bool {
+// claimTry says whether a try is due, and if so starts the pause before the next. Unless lookups
+// have stalled for long, that try needs evidence that the members are out of reach.
+func (d *detours) claimTry() (isDue, isStalled bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.waitingSince.IsZero() {
 		d.waitingSince = time.Now()
 	}
-	isStalled := time.Since(d.waitingSince) > searchAfter && time.Since(d.listedAt) > rosterPeriod
+	waited := time.Since(d.waitingSince)
 	pause := searchEvery << min(d.triesInVain/triesPerDoubling, maxSearchDoublings)
-	if !isStalled || time.Since(d.triedAt) < pause {
-		return false
+	if waited < searchEvery || time.Since(d.triedAt) < pause {
+		return false, false
 	}
 	d.triedAt = time.Now()
-	return true
+	return true, waited > searchAfter && time.Since(d.listedAt) > rosterPeriod
 }
 
 // noteRefusal takes a sign that the group is in reach, and is only busy.

@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
 )
 
 // The members are m0 and m1. Only the last of three relays can be reached, and every caller gives
@@ -205,4 +209,87 @@ func TestLateLookupsOpenFewTunnelsAndNoneIfTheLeaderIsOnlyBusy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The member's last list leaves out the relay m1, which is restarting.
+func TestARouterRemembersARelayThatWasDownWhenItLostTheMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := routerThrough(3, func(q *http.Request) (*http.Response, error) {
+			if q.URL.Host != "m1:1" {
+				return answerAfter(q, time.Hour, "")
+			}
+			answer, err := answerAfter(q, time.Millisecond, anyRoute)
+			if err == nil {
+				answer.Header = http.Header{clusterHeader: {"7"}}
+			}
+			return answer, err
+		})
+		r.seeds = r.seeds[:1]
+		r.cluster.Adopt(7)
+		r.detours.hear("gone%3A1")
+		time.Sleep(relayMemory)
+		r.detours.hear("m1%3A1,m2%3A1")
+		time.Sleep(time.Minute)
+		r.detours.hear("m2%3A1")
+		if relays := r.detours.toFollow(); !slices.Equal(relays, []string{"m2:1", "m1:1"}) {
+			t.Errorf("it knows the relays %v", relays)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := r.fetch(ctx, routeQuery{key: []byte("k")}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A roster has only just come, so lateness alone is no reason to open a tunnel.
+func TestARouterTakesADetourAsSoonAsNoMemberAnswersAProbe(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			caller := fastlane.Caller{
+				Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+					conn, err := dialCallTaker(ctx, addr) // It answers any frame.
+					if isSilent || addr == "a:1" {
+						conn = muteAfterWelcome{conn.(*tls.Conn), time.Now().Add(time.Second)}
+					}
+					return conn, err
+				},
+				MakesCalls: true, MaxBackoff: time.Second,
+				CheckCluster: func(uint64) error { return nil },
+				Changed:      func(*fastlane.Link, error) {},
+			}
+			c := &Client{life: t.Context()}
+			c.sharing.members = []string{"a:1", "b:1"}
+			for _, addr := range c.sharing.members {
+				f := &gateway.Frontend{Addr: addr, Session: caller.Link(t.Context(), addr)}
+				c.links.frontends = append(c.links.frontends, f)
+			}
+			time.Sleep(2 * time.Second)
+			d := detours{isCut: c.isCutFromMembers}
+			d.hearListed([]string{"relay:1"})
+			hasSearched := false
+			for range 10 {
+				_, isDue := d.search()
+				hasSearched = hasSearched || isDue
+				time.Sleep(100 * time.Millisecond)
+			}
+			if hasSearched != isSilent {
+				t.Errorf("all members are silent: %v, and it has searched: %v",
+					isSilent, hasSearched)
+			}
+		})
+	}
+}
+
+// muteAfterWelcome loses what is written from a time on.
+type muteAfterWelcome struct {
+	*tls.Conn
+	from time.Time
+}
+
+func (c muteAfterWelcome) Write(b []byte) (int, error) {
+	if time.Now().After(c.from) {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
 }

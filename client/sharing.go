@@ -44,6 +44,7 @@ func (c *Client) NewRouter() *Router {
 	r.batches.waiting = map[lookupSession][]*wantedRoute{}
 	r.batches.failurePause = func() time.Duration { return c.fleet().TurnGap() }
 	r.detours.areBarred = c.barsDetours
+	r.detours.isCut = c.isCutFromMembers
 	r.detours.inSession = c.relaysInSession
 	r.routes = newRouteCache(c.routes.maxBytes)
 	if c.routes.spans != nil {
@@ -129,6 +130,21 @@ func (c *Client) relaysInSession() (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// isCutFromMembers goes by the evidence on which timestamps leave a frontend: no member answers its
+// link's probes. A member answers those even if it is busy, or has no leader. It probes the members
+// that are not in doubt yet, for the next call.
+func (c *Client) isCutFromMembers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isCut := true
+	for _, addr := range c.sharing.members {
+		if link := c.links.linkTo(addr); link != nil && link.MayAnswer() {
+			isCut = false
+		}
+	}
+	return isCut
 }
 
 // reviewRouters closes the Routers' own connections to those that are no longer believed. The lock
