@@ -120,6 +120,13 @@ func (l *List) FollowMembers(ctx context.Context) {
 	}
 }
 
+// FollowAlso adds addresses to those that FollowMembers polls.
+func (l *List) FollowAlso(addrs ...string) {
+	if l.watcher != nil {
+		l.watcher.Add(addrs...)
+	}
+}
+
 // firstWordPatience is how long a process waits for its first second word before it logs why.
 const firstWordPatience = 5 * time.Second
 

@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/stray"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -57,6 +58,9 @@ type Config struct {
 	Watch func(stats func(context.Context) (pdext.Heartbeat, error)) http.Handler
 	// BelongsTo, if set, is told which cluster the disk belongs to.
 	BelongsTo func(cluster uint64)
+	// FoundMembers, if set, lets the node ask others for the members' addresses, and is told of
+	// those. See package stray.
+	FoundMembers func(addrs ...string)
 }
 
 // Port is the part of a *port.Port that a storage node uses. The simulator has one in memory.
@@ -134,6 +138,12 @@ func (s *server) run(ctx context.Context) error {
 	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*process).survey))
 	mux.Handle("PUT "+pdext.LocksPath, forMembers(s, (*process).searchLocks))
 	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*process).rebuild))
+	if s.FoundMembers != nil {
+		searching, stop := context.WithCancel(ctx)
+		defer stop()
+		mux.Handle("GET "+stray.Path, stray.Handler(s.coordinator.Client))
+		go stray.Search(searching, s.coordinator.Client, s.dialer(trust.Store), s.FoundMembers)
+	}
 	if s.Watch != nil {
 		mux.Handle("/", s.Watch(s.ranges.stats))
 	}

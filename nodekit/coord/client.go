@@ -93,6 +93,8 @@ type Client struct {
 	OnDisk atomic.Uint64
 	// fencedBy is the protocol.Founding that the node tells of when it registers.
 	fencedBy atomic.Uint64
+	// isLost says that the last search for a leader has failed.
+	isLost atomic.Bool
 
 	mu sync.Mutex
 	// members is the members' addresses as last heard, and conns has connections to them and to the
@@ -100,6 +102,8 @@ type Client struct {
 	members []string
 	conns   map[string]*grpc.ClientConn
 	latest  *Leader
+	// suggested are asked too, until a member has been found.
+	suggested []string
 	// listed is the storage nodes as last listed.
 	listed protocol.NodeList
 }
@@ -169,6 +173,8 @@ func (c *Client) adopt(answer *pdpb.GetMembersResponse, via string) (*Leader, er
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.isLost.Store(false)
+	c.suggested = nil
 	c.members = nil
 	for _, member := range answer.Members {
 		c.members = append(c.members, addrOf(member))

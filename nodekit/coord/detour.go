@@ -35,8 +35,9 @@ func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mu.Lock()
-	addrs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.config.Seeds, c.members))))
+	addrs := slices.Concat(c.config.Seeds, c.members, c.suggested)
 	c.mu.Unlock()
+	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
 	namings := make(chan leaderReply, len(addrs))
 	for _, addr := range addrs {
 		go func() { namings <- c.askWhoLeads(ctx, addr) }()
@@ -48,7 +49,25 @@ func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 			return c.adopt(first.answer, c.pathTo(ctx, first))
 		}
 	}
+	c.isLost.Store(true)
 	return nil, first.err
+}
+
+// IsLost says whether the last call of FindLeader has failed.
+func (c *Client) IsLost() bool { return c.isLost.Load() }
+
+// Members returns the members' addresses as last heard. The caller must not change them.
+func (c *Client) Members() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members
+}
+
+// Suggest has FindLeader ask at these addresses too, until it has found a member.
+func (c *Client) Suggest(addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.suggested = addrs
 }
 
 func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
