@@ -28,7 +28,7 @@ func (s *Steering) clusterNamer(
 	switch {
 	case !isLeaderSearch(ctx, r):
 		return func(*pdpb.GetMembersResponse) {}
-	case s.config.Off || !isDiscovery(ctx, r):
+	case s.config.Off || !s.isDiscovery(ctx, r):
 		return nameClusterInAll
 	default:
 		return nameClusterInLeader

@@ -167,7 +167,7 @@ func (s *Steering) moveDistantClients(self candidate, others []candidate) {
 	for _, stream := range streams {
 		host := stream.conn.host
 		nearer := keep(nearerFor(host, stream.conn.roundTrip+self.BestWait, remotes),
-			func(f candidate) bool { return s.mayReach(host, f.addr) })
+			func(f candidate) bool { return s.maySend(stream.conn, f.addr) })
 		if len(nearer) > 0 {
 			stream.moveTo(pick(nearer).addr)
 		}

@@ -94,7 +94,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 	if steered := r.steer(ctx, request); steered != nil {
 		return call.SendMsg(steered)
 	}
-	if isGreeting(ctx, request) {
+	if r.isGreeting(ctx, request) {
 		r.noteGreeting(ctx)
 	}
 	if request.GetHeader().GetClusterId() != 0 {

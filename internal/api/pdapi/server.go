@@ -98,7 +98,7 @@ func (s *Server) GetMembers(
 	if steered := s.steer(ctx, r); steered != nil {
 		return steered, nil
 	}
-	if isGreeting(ctx, r) {
+	if s.isGreeting(ctx, r) {
 		defer s.noteGreeting(ctx)
 	}
 	nameCluster := s.clusterNamer(ctx, r) // This goes by the deadline, which is shortened next.

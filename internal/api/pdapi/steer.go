@@ -134,6 +134,8 @@ func (s *Steering) Condition() http.Handler { return s.surveyor }
 // stockConn is what is known of the client on one connection.
 type stockConn struct {
 	host string
+	// needsMember is set for an admin, who has more rights than a relay could forward calls with.
+	needsMember bool
 	// roundTrip is zero if it is not known. Only Run uses consideredAt (distance.go).
 	roundTrip    time.Duration
 	consideredAt time.Time
@@ -164,6 +166,7 @@ func stockConnOf(ctx context.Context) *stockConn {
 		return found.(*stockConn)
 	}
 	conn := &stockConn{roundTrip: port.RoundTripOf(ctx)}
+	conn.needsMember = !trust.CallerFrom(ctx).Is(trust.Gateway)
 	if from, ok := peer.FromContext(ctx); ok {
 		conn.host, _, _ = net.SplitHostPort(from.Addr.String())
 	}
@@ -204,10 +207,12 @@ func (c *stockConn) awaitStream() bool {
 	return c.hasStream()
 }
 
-// isDiscovery recognises the call by which PD's Go client looks for the leader. With TLS, only a
-// gateway is steered: other roles have more rights than a relay could forward calls with.
-func isDiscovery(ctx context.Context, r *pdpb.GetMembersRequest) bool {
-	return isLeaderSearch(ctx, r) && trust.CallerFrom(ctx).Is(trust.Gateway)
+// isDiscovery recognises the call by which PD's Go client looks for the leader, if that client is
+// to be steered. With TLS a gateway is, and at a member an admin too.
+func (s *Steering) isDiscovery(ctx context.Context, r *pdpb.GetMembersRequest) bool {
+	caller := trust.CallerFrom(ctx)
+	isSteered := caller.Is(trust.Gateway) || (caller.Is(trust.Admin) && !s.config.IsRelay)
+	return isSteered && isLeaderSearch(ctx, r)
 }
 
 // isLeaderSearch is isDiscovery for a caller of any role.
@@ -220,13 +225,13 @@ func isLeaderSearch(ctx context.Context, r *pdpb.GetMembersRequest) bool {
 }
 
 // isGreeting recognises the call of GetMembers by which a starting client learns the cluster's ID.
-func isGreeting(ctx context.Context, r *pdpb.GetMembersRequest) bool {
-	return r.GetHeader() == nil && !isDiscovery(ctx, r)
+func (s *Steering) isGreeting(ctx context.Context, r *pdpb.GetMembersRequest) bool {
+	return r.GetHeader() == nil && !s.isDiscovery(ctx, r)
 }
 
 // steer answers GetMembers. It returns nil if the caller is not steered, or no frontend serves.
 func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.GetMembersResponse {
-	if s.config.Off || !isDiscovery(ctx, r) {
+	if s.config.Off || !s.isDiscovery(ctx, r) {
 		return nil
 	}
 	conn := stockConnOf(ctx)
@@ -283,7 +288,7 @@ func (s *Steering) frontendFor(ctx context.Context, conn *stockConn) string {
 		return dialledAddr(ctx)
 	case promised != "":
 		return promised
-	case s.wouldKeep(isSeed) && s.surveyor.resultOf(s.config.Addr(), true).serves:
+	case s.wouldKeep(conn, isSeed) && s.surveyor.resultOf(s.config.Addr(), true).serves:
 		return dialledAddr(ctx)
 	case !isSeed && mayKeep && !s.leaving.Load() && conn.awaitStream():
 		return dialledAddr(ctx)
@@ -293,10 +298,10 @@ func (s *Steering) frontendFor(ctx context.Context, conn *stockConn) string {
 
 // wouldKeep says whether a client without a stream should stay here. A relay keeps any client. A
 // member keeps only one that was sent here, and only if there is no relay to send it to.
-func (s *Steering) wouldKeep(isSeed bool) bool {
+func (s *Steering) wouldKeep(conn *stockConn, isSeed bool) bool {
 	isRelay := func(listed fastlane.Frontend) bool { return listed.Flags&fastlane.IsMember == 0 }
-	isRightKind := s.config.IsRelay ||
-		(!isSeed && !slices.ContainsFunc(s.surveyor.candidates(), isRelay))
+	hasRelay := !conn.needsMember && slices.ContainsFunc(s.surveyor.candidates(), isRelay)
+	isRightKind := s.config.IsRelay || (!isSeed && !hasRelay)
 	return isRightKind && !s.leaving.Load()
 }
 
@@ -320,7 +325,7 @@ func (s *Steering) assign(conn *stockConn, isSeed bool) string {
 	}
 	mayUse := func(addr string) bool {
 		isLeaving := addr == s.config.Addr() && s.leaving.Load()
-		return !isLeaving && s.mayReach(conn.host, addr)
+		return !isLeaving && s.maySend(conn, addr)
 	}
 	serving := s.surveyor.survey(s.config.Addr(), mayUse)
 	if len(serving) == 0 {
@@ -391,11 +396,15 @@ func (s *Steering) avoidsAny(host string) bool {
 	return slices.ContainsFunc(s.config.Frontend.Frontends(), avoids)
 }
 
-// mayReach is false for a frontend that the host has failed to reach, and for one that listens
-// only on the loopback interface of what is probably another machine.
-func (s *Steering) mayReach(host, addr string) bool {
+// maySend is false for a frontend that the client's host has failed to reach, for one that listens
+// only on the loopback interface of what is probably another machine, and for a relay if the client
+// needs a member.
+func (s *Steering) maySend(conn *stockConn, addr string) bool {
+	if conn.needsMember && !slices.Contains(s.config.Members(), addr) {
+		return false
+	}
 	frontendHost, _, _ := net.SplitHostPort(addr)
-	return (isLoopback(host) || !isLoopback(frontendHost)) && !s.avoids(host, addr)
+	return (isLoopback(conn.host) || !isLoopback(frontendHost)) && !s.avoids(conn.host, addr)
 }
 
 func isLoopback(host string) bool {
@@ -499,7 +508,7 @@ func (s *Steering) reviewStreams(inRow *streamReview) {
 			"to", better[0].addr, "wait_there", better[0].WorstWait)
 	}
 	for _, stream := range streams {
-		mayReach := func(f candidate) bool { return s.mayReach(stream.conn.host, f.addr) }
+		mayReach := func(f candidate) bool { return s.maySend(stream.conn, f.addr) }
 		reachable := keep(better, mayReach)
 		if quota > 0 && len(reachable) > 0 {
 			quota--

@@ -35,10 +35,10 @@ func (s *Steering) spareRelays(ctx context.Context) []string {
 	if s.config.Off || !trust.CallerFrom(ctx).Is(trust.Gateway) {
 		return nil
 	}
-	host := stockConnOf(ctx).host
+	conn := stockConnOf(ctx)
 	var after, before []string
 	for _, listed := range s.surveyor.candidates() {
-		if listed.Flags&fastlane.IsMember != 0 || !s.mayReach(host, listed.Addr) {
+		if listed.Flags&fastlane.IsMember != 0 || !s.maySend(conn, listed.Addr) {
 			continue
 		}
 		switch {

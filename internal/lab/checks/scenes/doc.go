@@ -1,4 +1,4 @@
-// Package scenes shows open bugs on the unchanged programs. It has no code but its tests.
+// Package scenes shows bugs on the unchanged programs. It has no code but its tests.
 //
 // A scene is a shell script, testdata/BUG/run.sh, that starts a cluster on hosts of its own, does
 // what an operator and a gateway would do, and causes one fault. testdata/lib.sh has its

@@ -24,26 +24,29 @@ const (
 	faultStatus = 1
 )
 
-// play fails the test if any play of a scene shows its bug, or if none could be set. env has
-// further variables for the script.
-func play(t *testing.T, scene string, env ...string) {
+// play fails the test if any play of a scene shows its bug, or if none could be set. It stops
+// after so many plays that were set: maxPlays for an open bug, and one for a fixed bug that showed
+// every time. env has further variables for the script.
+func play(t *testing.T, scene string, plays int, env ...string) {
 	needTools(t)
 	root, err := labtest.Root()
 	labtest.Must(t, err)
 	path := []string{buildGateways(t, scene), filepath.Dir(labtest.Binary(t)), os.Getenv("PATH")}
 	env = append(env, "REPO="+root, "PATH="+strings.Join(path, ":"))
 
-	wasSet := false
-	for range maxPlays {
+	set := 0
+	for tried := 0; tried < maxPlays && set < plays; tried++ {
 		said, err := playOnce(t, scene, env)
 		exit, hasFailed := errors.AsType[*exec.ExitError](err)
 		if hasFailed && exit.ExitCode() == faultStatus {
 			t.Fatalf("\n%s", said)
 		}
 		t.Logf("\n%s", said)
-		wasSet = wasSet || err == nil
+		if err == nil {
+			set++
+		}
 	}
-	if !wasSet {
+	if set == 0 {
 		t.Fatal("the scene could not be set")
 	}
 }

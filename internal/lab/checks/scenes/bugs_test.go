@@ -1,0 +1,11 @@
+package scenes
+
+import "testing"
+
+func TestAdminClientBesideCutLeader(t *testing.T) {
+	play(t, "admin-client-beside-cut-leader", 1)
+}
+
+func TestRoutesBehindOnlyARelay(t *testing.T) {
+	play(t, "routes-behind-only-a-relay", 1)
+}
