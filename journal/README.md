@@ -31,6 +31,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [links-without-connections](links-without-connections.md) | How a gateway keeps sessions without connections, and leaves a broken flow without feeding an overload. |
 | [agent](agent.md) | How gateways in other languages get the Go client's failover, and what that adds. |
 | [first-contact](first-contact.md) | How a gateway gets all its tickets with one handshake, and what bounds a fleet's start. |
+| [fleet-start](fleet-start.md) | The roofline of a fleet's start, what held it above that, and what a member's restart costs. |
 | [tickets](tickets.md) | A frontend's sessions without connections: the table, its sharing, and what a fleet's start now takes. |
 | [gateway-reports](gateway-reports.md) | What gateways say of themselves, and how it reaches an operator. |
 | [lookups-in-ticks](lookups-in-ticks.md) | What a lookup costs the members, and what ticks and datagrams each save. |

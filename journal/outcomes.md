@@ -92,7 +92,7 @@ Models made these outcomes too. [Another table](runs/outages-without-a-script.md
 | A node that could not make its next log panicked, and never said why. | Fixed. | [node-panics-without-inodes](bugs/node-panics-without-inodes.md) |
 | Odd names, doubtful sizes and a few other slips were taken without a word. | Fixed. | [slips-still-accepted](bugs/slips-still-accepted.md) |
 | After its marker was deleted, a member took a plain restart for a reboot. | Fixed. | [emptied-boot-dir-costs-recovery](bugs/emptied-boot-dir-costs-recovery.md) |
-| A storage node that was paused while all members were replaced does not find the new ones. | Open, with a marked test. | [frozen-node-misses-new-members](bugs/frozen-node-misses-new-members.md) |
+| A storage node that was paused while all members were replaced does not find the new ones. | Fixed. | [frozen-node-misses-new-members](bugs/frozen-node-misses-new-members.md) |
 | Among over 15 nodes, a restore never asks a newer keeper. | Reproduced, and fixed. | [newer-keeper-never-asked](bugs/newer-keeper-never-asked.md) |
 | `takeMissed` drops claims beyond 30 keepers. | Reproduced in a unit test, and fixed. | [newer-keeper-never-asked](bugs/newer-keeper-never-asked.md) |
 | After a restore, a copy of a node that the backup has as stopped might evict that node. | Not reproduced, in one more run on real processes, with the node's own calls to the members cut. The copy waited, and then joined empty. No read was stale. | None |

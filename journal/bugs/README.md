@@ -517,6 +517,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [stock-reused-address](stock-reused-address.md): etcd's client and PD's HTTP client use another cluster that has taken an address.
 - [stock-start-beside-cut-leader](stock-start-beside-cut-leader.md): PD's client cannot start on a host that is cut from the leader alone.
 - [relay-refuses-after-rollback](relay-refuses-after-rollback.md): a relay went on refusing PD's unwrapped client after all members were rolled back.
+- [routes-behind-only-a-relay](routes-behind-only-a-relay.md): a gateway that reached only a relay waited 8 to 15 s for routes.
 - [admin-client-beside-cut-leader](admin-client-beside-cut-leader.md): PD's client with an admin's certificate gets no timestamps while it is cut from the leader.
 - [stock-start-beside-cut-relay](stock-start-beside-cut-relay.md): PD's client cannot start on a host that is cut from the relay that it is given.
 - [stock-start-beside-crowded-member](stock-start-beside-crowded-member.md): in a fleet, PD's client could not start if it reached only one member.

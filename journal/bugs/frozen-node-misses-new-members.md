@@ -1,16 +1,20 @@
 # frozen-node-misses-new-members: a storage node that was paused while all members were replaced does not find the new ones
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of commit 25aa22c0, by a model.
 
 **What it takes.** A node is frozen while all three members are replaced by others at new addresses.
 
-**How it showed.** Two minutes after it woke, `status` still said that nothing was heard from it. Its three peers followed the new members. 2 of 2 runs; control passed. The remedy is to restart it with the new `--addr`.
+**How it showed.** Two minutes after it woke, `status` still said that nothing was heard from it. Its three peers followed the new members. 2 of 2 runs; control passed.
 
-**Cause.** `Client.FindLeader` (internal/store/coord/detour.go) asks only its seeds and the last members that it knew. This was read.
+**Cause.** `Client.FindLeader` (nodekit/coord/detour.go) asked only its seeds and the last members that it knew. This was read.
 
-**A fix, not yet tried.** After some seconds without a leader, ask other nodes for the members' addresses. That needs a new message between nodes, and care under TLS. Such a node has missed every revocation since it froze, and addresses from a peer would let one stolen node's certificate lead it to a revoked member.
+**Fix.** A node that has found no leader for 5 to 10 s asks four other nodes for the members' addresses, and again every 5 s. It adds to its search, and to its polls for revocations, those that nodes of two names give. See [package stray](../../internal/store/stray/stray.go).
+
+Such a node has missed every revocation since it froze. But the thief of a former member's certificate could already answer at that member's old address. To be heard at another, it now needs two nodes' certificates as well.
+
+**Cost.** In an outage of the members, each node makes four handshakes with others every 5 s. A cluster of one or two nodes still needs the restart, and so does a node that is built on `nodekit`.
 
 **A try that was dropped.** The leader sent the members' addresses to each silent node every 10 s, directly and through each follower. Under TLS the node believed an address that members of two names had given, and followed only a later term of its generation. It took about 160 lines, a new field in the offer of a roll, and two timers. A model that read it judged it unsafe to ship:
 
@@ -18,4 +22,4 @@
 - Under TLS, a group of one member can never give two names. After a `recover`, the generation differs.
 - Only the node's side had a test. There is no result for the scene, for mixed releases, or for a fleet with a silent zone.
 
-**Test.** `TestFrozenNodeMissesNewMembers`, which is marked as expected to fail.
+**Test.** `TestANodeThatWasFrozenWhileAllMembersWereReplacedFindsTheNewOnes`, under TLS, and `TestFrozenNodeMissesNewMembers` without.

@@ -46,6 +46,8 @@ func TestMutantsOfTheGuardsAgainstStormsAreCaught(t *testing.T) {
 			"client/sharing.go", "isCut = false", "", "silent: false"},
 		"a relay that restarts is forgotten": {"TestARouterRemembersARelay", detours,
 			"< relayMemory {", "<= 0 {", "it knows the relays"},
+		"an admin goes to a relay": {"TestAnAdminIsSent", "internal/api/pdapi/steer.go",
+			"if conn.needsMember && ", "if false && ", "sent to a relay"},
 		"a refusal draws tunnels": {"TestLateLookupsOpen", "client/lookup.go",
 			"r.detours.noteRefusal()", "", "refusals caused"},
 		"searches for endorsers have no budget": {"TestAFleetsEndorsements", endorsers,

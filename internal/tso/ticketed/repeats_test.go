@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
 func TestOnlyAnOpenThatWasQueuedBeforeItsTwinsAnswerIsARepeat(t *testing.T) {
@@ -33,5 +34,15 @@ func TestOnlyAnOpenThatWasQueuedBeforeItsTwinsAnswerIsARepeat(t *testing.T) {
 	r.NoteAnswered(1)
 	if isRepeat(1, 1) {
 		t.Error("in a short queue, a second link with the same ticket is shut out")
+	}
+}
+
+func TestRepeatsThatShutOutTooMuchAreCaught(t *testing.T) {
+	for says, edit := range map[string]mutant.Edit{
+		"answer was lost": {Old: "r.taken + behind", New: "r.taken + 2*behind"},
+		"another flow":    {Old: "sender{from,", New: "sender{netip.AddrPort{},"},
+	} {
+		edit.File = "internal/tso/ticketed/repeats.go"
+		mutant.Caught(t, "./internal/tso/ticketed", "^TestOnlyAnOpen", says, edit)
 	}
 }

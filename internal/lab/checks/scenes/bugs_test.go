@@ -2,6 +2,10 @@ package scenes
 
 import "testing"
 
+func TestFrozenNodeMissesNewMembers(t *testing.T) {
+	play(t, "frozen-node-misses-new-members", 1)
+}
+
 func TestAdminClientBesideCutLeader(t *testing.T) {
 	play(t, "admin-client-beside-cut-leader", 1)
 }
