@@ -246,11 +246,12 @@ func TestARouterRemembersARelayThatWasDownWhenItLostTheMembers(t *testing.T) {
 func TestARouterTakesADetourAsSoonAsNoMemberAnswersAProbe(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
+			cutAt := time.Now().Add(time.Second)
 			caller := fastlane.Caller{
 				Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 					conn, err := dialCallTaker(ctx, addr) // It answers any frame.
 					if isSilent || addr == "a:1" {
-						conn = muteAfterWelcome{conn.(*tls.Conn), time.Now().Add(time.Second)}
+						conn = mutedConn{conn.(*tls.Conn), cutAt}
 					}
 					return conn, err
 				},
@@ -281,13 +282,13 @@ func TestARouterTakesADetourAsSoonAsNoMemberAnswersAProbe(t *testing.T) {
 	}
 }
 
-// muteAfterWelcome loses what is written from a time on.
-type muteAfterWelcome struct {
+// mutedConn loses what is written from a time on.
+type mutedConn struct {
 	*tls.Conn
 	from time.Time
 }
 
-func (c muteAfterWelcome) Write(b []byte) (int, error) {
+func (c mutedConn) Write(b []byte) (int, error) {
 	if time.Now().After(c.from) {
 		return len(b), nil
 	}

@@ -2,9 +2,9 @@
 // itself, and passes the application on to the other frontends that the gateway wants. Package
 // admission has the protocol, and says why the gateway need not trust this one.
 //
-// Each answer is sent as soon as it is there, so a dead frontend delays no other's. All
-// cryptography waits at the work gate, and work whose caller has left is dropped, at the other
-// frontends too.
+// No answer waits for another, so a dead frontend delays no other's. In a crowd each lingers for a
+// moment, to share a write. All cryptography waits at the work gate, and work whose caller has left
+// is dropped, at the other frontends too.
 package contactdesk
 
 import (
@@ -17,6 +17,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
@@ -54,6 +55,8 @@ type Desk struct {
 	frontend Frontend
 	word     revocation.Word
 	peers    peers
+	// underWay counts the applications of all callers.
+	underWay atomic.Int32
 
 	mu sync.Mutex
 	// sealer was made for sealerOf.
@@ -127,12 +130,13 @@ func (d *Desk) begin(life context.Context, from *caller, m admission.Message) {
 			finished.Body = []byte(err.Error())
 		}
 		from.mu.Lock()
-		send := from.out.Send
-		if err == nil && len(from.open) > 0 {
-			send = from.out.Queue // A refusal is sent at once, which slows a caller that floods.
-		}
+		isLast := len(from.open) == 0
 		from.mu.Unlock()
-		send(finished)
+		if isLast || err != nil { // A refusal that blocks slows a caller that floods.
+			from.out.Send(finished)
+		} else {
+			d.post(from, finished)
+		}
 	}
 	request, err := admission.ParseRequest(m.Text)
 	if err != nil {
@@ -152,13 +156,24 @@ func (d *Desk) begin(life context.Context, from *caller, m admission.Message) {
 	from.mu.Unlock()
 	go func() {
 		defer cancel()
+		d.underWay.Add(1)
 		err := d.answer(ctx, from, m, request)
+		d.underWay.Add(-1)
 		from.mu.Lock()
 		delete(from.open, m.Number)
 		from.mu.Unlock()
 		d.takePlace(from, isForwarded, -1)
 		finish(err)
 	}()
+}
+
+// post lets messages share a write while the desk is crowded.
+func (d *Desk) post(to *caller, m admission.Message) {
+	if d.underWay.Load() > maxOpen {
+		to.out.Queue(m)
+	} else {
+		to.out.Send(m)
+	}
 }
 
 // takePlace adds 1 or -1 to the open applications, unless that would make them too many.
@@ -199,7 +214,7 @@ func (d *Desk) answer(
 		return err
 	}
 	send := func(kind admission.Kind, addr string, body []byte) {
-		from.out.Queue(admission.Message{Kind: kind, Number: m.Number, Text: addr, Body: body})
+		d.post(from, admission.Message{Kind: kind, Number: m.Number, Text: addr, Body: body})
 	}
 	// A member is endorsed by itself, but a relay only stands for the members behind it.
 	var passedOn admission.Request
