@@ -356,7 +356,10 @@ func (k *keeper) ticketedOpened(s *CallerSession, refusal error) {
 	l.mu.Unlock()
 	k.areOpensInVain = false
 	old := k.ticketed
-	isNeeded := k.lacksTicketed() || k.noteTrouble(time.Now()) ||
+	// A late Opened stretches the wait for the probe, but one that was sent before the Open and is
+	// still unanswered is lost.
+	isProbeLost := old != nil && old.probedAt.Load() != nil
+	isNeeded := isProbeLost || k.lacksTicketed() || k.noteTrouble(time.Now()) ||
 		(old != nil && old.socket != nil && s.socket == nil)
 	if refusal != nil || !isNeeded || s.ticket != k.ticket || l.life.Err() != nil {
 		s.End()

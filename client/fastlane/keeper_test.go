@@ -100,3 +100,32 @@ func answerOpen(link *Link, datagram []byte, isUp bool) {
 	}
 	link.takeOutcome(f)
 }
+
+// A fleet's flows are forgotten together, so the Openeds come late, and stretch all waits.
+func TestALateOpenedReplacesASessionWhoseProbeIsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := &Caller{
+			Tickets: PlainTickets{}, IsPatient: true, MaxBackoff: testBackoff,
+			CheckCluster: func(uint64) error { return nil }, Changed: func(*Link, error) {},
+		}
+		opens := make(chan []byte, maxOpenings)
+		caller.Ping = func(datagram []byte, _ netip.AddrPort) {
+			if Kind(datagram[KindOffset]) == Open {
+				opens <- datagram
+			}
+		}
+		caller.localHost.Store(new(string))
+		link := caller.Link(t.Context(), "127.0.0.1:1")
+		answerOpen(link, <-opens, true)
+		time.Sleep(time.Second)
+		old := link.Session()
+		old.Doubt()
+		open := link.newOpening(plainTicket, old.To, nil)
+		time.Sleep(minProbeWait / 2)
+		answerOpen(link, open, true)
+		synctest.Wait()
+		if link.Session() == old {
+			t.Error("the new session is thrown away")
+		}
+	})
+}

@@ -7,8 +7,10 @@ import (
 )
 
 func TestANodeThatOneThiefCanLeadAwayIsCaught(t *testing.T) {
-	for _, safeguard := range []string{"by != a.by && ", "a.Cluster != cluster || "} {
-		edit := mutant.Edit{File: "internal/store/stray/stray.go", Old: safeguard}
+	for _, edit := range []mutant.Edit{
+		{Old: "by != a.by", New: `by != ""`}, {Old: "a.Cluster != cluster || "},
+	} {
+		edit.File = "internal/store/stray/stray.go"
 		mutant.Caught(t, "./internal/store/stray", "TestAnAddressCounts", "would call", edit)
 	}
 }

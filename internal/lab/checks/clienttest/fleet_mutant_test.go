@@ -60,6 +60,7 @@ func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
 			"end of the old connection"},
 		{"TestALinkServesNo", "keeper.go", "refusal != nil || !isNeeded", "!isNeeded",
 			"was refused"},
+		{"TestALateOpened", "keeper.go", "isProbeLost || ", "isProbeLost && ", "thrown away"},
 		{"TestALinkBacksOff", "keeper.go", "now.Sub(k.tryAt) > longest", "true", "of 0 tries"},
 		{"TestALinkWaitsLonger", "lateness.go", "l.worst = delay", "", "a late answer"},
 		{"TestAFrontendThatReturns", "keeper.go", "!needsConnection || !mayHaveReturned",

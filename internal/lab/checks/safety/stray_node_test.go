@@ -13,10 +13,11 @@ import (
 // P8. A revocation that the node has missed shows that it follows the new members.
 func TestANodeThatWasFrozenWhileAllMembersWereReplacedFindsTheNewOnes(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Stores: 4, TLS: true})
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 1, TLS: true, Faulty: true})
 	labtest.AwaitNotaries(t, c)
-	time.Sleep(10 * time.Second) // Each node has listed the others by then.
-	frozen := c.Stores[3]
+	frozen := c.Stores[0]
+	// Otherwise the answer to its poll, with a new member's address, would wait in its socket.
+	cluster.Partition([]*cluster.Node{frozen}, c.Members)
 	frozen.Freeze()
 	operate := func(args ...string) {
 		args = slices.Concat(args, c.OperatorFlags())
