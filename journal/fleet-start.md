@@ -1,3 +1,76 @@
 # A fleet's start, and its roofline
 
-With [tickets](tickets.md), 10,000 gateways still needed 10 s to start at the target, and did not finish within 17 s on four cores. The work gate was the limit of the first, and processor time that of the second.
+With [tickets](tickets.md), 10,000 gateways still needed 10 s to start at the target, and did not finish within 17 s with the servers on four cores. The first was bound by the
+work gate's floor, and now takes 5.3 s. The second is bound by processor time, and takes 17 s. **Both miss their targets of 3 s and 10 s.** Three seconds is about this design's roofline.
+
+T and G are as in [tickets](tickets.md#what-it-gave). The figures are from a 32-core EPYC VM that ran nothing else, under TLS, and no answer was wrong. Three runs of G and its kin
+shared that VM, on cores of their own. The column "before" is from that entry, and was not repeated in turn.
+
+| | before | run 1 | run 2 | run 3 | target |
+|---|---|---|---|---|---|
+| T, `fleet-start`: all served after, s | 9.4 to 10.7 | 5.2 | 5.3 | 5.4 | 3 |
+| Its connections for each gateway | 1.8 | 1.4 | 1.4 | 1.4 | |
+| Its p99 of started gateways, ms (11 to 18 when steady) | | 162 | 59 | 49 | unchanged |
+| G, `fleet-start`: all served after, s | unfinished at 17 | 17.0 | 17.6 | 22.1, on a noisy host | 10 |
+| Its connections for each gateway; about one reaches a handshake | 3 | 2.2 | 2.4 | 2.3 | 2 |
+| Its longest wait of a started gateway, ms | 2,000 | 516 | 604 | 471 | unchanged |
+| G with `--saved-state`, s; the generator's six cores are full | 3.2 to 3.9 | 3.5 | 3.5 | 3.5 | 2 |
+| 600 gateways' flows are forgotten: the longest wait of three faults, ms | 313 to 327 | 247 | 233 | 234 | 300 |
+| 100,000 light gateways are served by three members on three cores after, s | | 13.3 | 13.6 | unfinished at 32, on a noisy host | |
+| A member grows by, MiB | 330 | 314 | 320 | | |
+
+With 10,000 real gateways a member held 218 MiB, against 129 MiB with 100, in one run each. Its live heap was 64 MiB.
+
+## The roofline
+
+These are the servers' times for one gateway, from `perf` over 4 to 5 s of one start each. The VM's cores are hyperthreads, and all were busy.
+
+| ms | T: 3 admissions | G: 7 admissions |
+|---|---|---|
+| The handshake's public-key steps, estimated from their parts | 0.25 | 0.25 |
+| Checking the application's signature, 0.07 each | 0.22 | 0.5 |
+| X25519, 0.08 each | 0.25 | 0.6 |
+| The gateway's ID for proofs (PBKDF2), at each member | 0.23 | 0.23 |
+| **Cryptography** | **0.95** | **1.6** |
+| The rest of the connections | 0.4 | 0.4 |
+| The rest of the desk, and forwarding | 0.55 | 1.0 |
+| Opening the sessions, and their first rosters | 0.2 | 0.5 |
+| Collections, growing stacks, and the scheduler | 0.6 | 0.6 |
+| **All** | **2.7** | **4.1** |
+| Cores that timestamps, lookups and heartbeats leave | 4.5 of 10 | 2.5 of 4 |
+| So 10,000 gateways take, s: with cryptography alone; with all | 2.1; 6 | 6.4; 16 |
+
+A gateway itself spends about 2.3 ms in T, and 2 ms with saved tickets in G, where it opens six sessions. That is nothing on a machine of its own, but 10,000 of them on six cores take 3.3 s.
+
+No single item is left that is over a seventh. To reach the targets, most public-key steps would have to go, and each way of doing that changes the threat model or adds a protocol:
+
+- Members could issue the relays' tickets, as in Kerberos. That saves about 1.2 ms in G, and nothing in T. A ticket would end with any of three certificates.
+- Applications could be datagrams to each frontend, with no TLS and no forwarding. That saves about 1.4 ms in either. The connection would still be needed behind a relay, and for long lists of revocations.
+
+Neither was built. The key exchange is [P-256 on purpose](first-contact.md#the-key-exchange), and is 3% of T's cost.
+
+## What each change gained
+
+These are single runs.
+
+| change | by itself |
+|---|---|
+| The gate keeps more of its budget while gateways wait to start. | T took 6.3 s with a fifth of the processors, on a noisy host, and 5.1 s with half. We chose a quarter. In G, 218 gateways were left after 18 s with a tenth, against 2,067 without. More gained nothing. |
+| Messages linger for 20 ms while a desk is crowded, and share writes. | In G under the old floor, 2,067 gateways were left after 18 s, against 2,431. Writes had cost as much as the admissions' signatures and key agreements. |
+| An applicant may queue for 17 s, and dials a third seed later. | G's connections fell from 2.8 to 2.4 a gateway. |
+| No Ping before the first CheckIn, no second socket for a first Open, and a memory of a certificate's entries. | With saved tickets, 3.2 s against 3.9 s, but later runs gave 3.5 s. They were timed only together. |
+| A frontend opens no session for an Open that was queued before its twin's answer. | The light gateways took 13.3 s against 15.7 s. |
+| A new session replaces one whose probe is unanswered. | Forgotten flows cost 245 to 254 ms against 435, on a crowded machine. |
+
+**The higher floor has a price.** The members' cores are now full during the start, so the gateways that have started wait four times as long as usual for 5 s. Before, half of the fleet had no timestamps at all for those 5 s.
+
+## Wrong guesses
+
+- That G was bound by the gate too. Its floor and its processors ran out at nearly the same rate.
+- That a forgotten flow missed its target because a paced gateway doubts late. A log showed two gateways in five throwing their new session away. Its Opened had come 20 ms late,
+  which stretched the wait for the probe, so the link no longer seemed to be in trouble.
+
+## After two members were off
+
+`majority-off` still takes 6 to 9 s to the usual p99. Timestamps resume about a second after the members start. The generator then delivers the 22 million requests that have waited, at up to 11 million a second,
+and for longer at the busiest gateway's one core. We did not change the generator to drop them, so the row still says little about the members.

@@ -93,7 +93,7 @@ type Client struct {
 	OnDisk atomic.Uint64
 	// fencedBy is the protocol.Founding that the node tells of when it registers.
 	fencedBy atomic.Uint64
-	// isLost says that the last search for a leader has failed.
+	// isLost is for IsLost.
 	isLost atomic.Bool
 
 	mu sync.Mutex
@@ -192,6 +192,7 @@ func (c *Client) use(leader *Leader) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = leader
+	c.isLost.Store(false)
 }
 
 // Leader is the connection in use. There is one from the moment that the node has joined.

@@ -49,11 +49,13 @@ func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 			return c.adopt(first.answer, c.pathTo(ctx, first))
 		}
 	}
-	c.isLost.Store(true)
+	if ctx.Err() == nil { // A search is cancelled when a poll has found the successor.
+		c.isLost.Store(true)
+	}
 	return nil, first.err
 }
 
-// IsLost says whether the last call of FindLeader has failed.
+// IsLost says whether FindLeader has failed since a leader was last found.
 func (c *Client) IsLost() bool { return c.isLost.Load() }
 
 // Members returns the members' addresses as last heard. The caller must not change them.
