@@ -15,8 +15,10 @@ shared that VM, on cores of their own. The column "before" is from that entry, a
 | Its connections for each gateway; about one reaches a handshake | 3 | 2.2 | 2.4 | 2.3 | 2 |
 | Its longest wait of a started gateway, ms | 2,000 | 516 | 604 | 471 | unchanged |
 | G with `--saved-state`, s; the generator's six cores are full | 3.2 to 3.9 | 3.5 | 3.5 | 3.5 | 2 |
+| T, `member-restart`, just after that start: nine in ten are back after, s | 1.2 to 1.8 | 1.7 | 1.5 | 1.6 | 1 |
+| G, the same | 1.4 to 3.2 | 2.0 | 1.8 | 1.9 | 1 |
 | 600 gateways' flows are forgotten: the longest wait of three faults, ms | 313 to 327 | 247 | 233 | 234 | 300 |
-| 100,000 light gateways are served by three members on three cores after, s | | 13.3 | 13.6 | unfinished at 32, on a noisy host | |
+| 100,000 light gateways are served by three members on three cores after, s | 6.9 to 11.4 | 13.3 | 13.6 | unfinished at 32, on a noisy host | |
 | A member grows by, MiB | 330 | 314 | 320 | | |
 
 With 10,000 real gateways a member held 218 MiB, against 129 MiB with 100, in one run each. Its live heap was 64 MiB.
@@ -59,10 +61,10 @@ These are single runs.
 | Messages linger for 20 ms while a desk is crowded, and share writes. | In G under the old floor, 2,067 gateways were left after 18 s, against 2,431. Writes had cost as much as the admissions' signatures and key agreements. |
 | An applicant may queue for 17 s, and dials a third seed later. | G's connections fell from 2.8 to 2.4 a gateway. |
 | No Ping before the first CheckIn, no second socket for a first Open, and a memory of a certificate's entries. | With saved tickets, 3.2 s against 3.9 s, but later runs gave 3.5 s. They were timed only together. |
-| A frontend opens no session for an Open that was queued before its twin's answer. | The light gateways took 13.3 s against 15.7 s. |
+| A frontend opens no session for an Open that was queued before its twin's answer. | The light gateways took 13.3 s against 15.7 s. We did not find why the earlier entry had less. |
 | A new session replaces one whose probe is unanswered. | Forgotten flows cost 245 to 254 ms against 435, on a crowded machine. |
 
-**The higher floor has a price.** The members' cores are now full during the start, so the gateways that have started wait four times as long as usual for 5 s. Before, half of the fleet had no timestamps at all for those 5 s.
+**The higher floor has a price.** The members' cores are now full during the start, so the gateways that have started wait four times as long as usual for 5 s. Before, half of the fleet had no timestamps at all for 5 s more.
 
 ## Wrong guesses
 

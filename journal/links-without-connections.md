@@ -43,7 +43,7 @@ The first three rows are of the last change here, and the others are of the one 
 | `flows-forgotten`, TCP and UDP, between the servers too; routes waited for 243 and 1,509 ms | 557, 604 |
 | `one-bad-path`, of four | 72, 38 |
 
-So the target of 0.3 s holds for a gateway that is not paced, and is just missed for one that is.
+So the target of 0.3 s holds for a gateway that is not paced, and was just missed for one that is, until [a later fix](fleet-start.md#wrong-guesses).
 
 In one run without TLS, 30,000 real gateways ran on that machine, with 120 KB and one descriptor each. They need more than Linux's usual 28,232 ephemeral ports. Their generator then lagged by 5 s when a member restarted, and they were back after 4.7 s.
 
