@@ -16,8 +16,8 @@ const (
 	leastShare = 0.05
 	mostShare  = 0.6
 	// startingShare is the least while gateways wait to start, since those get no timestamps at
-	// all. At the peak every sample is late, and under leastShare the target's fleet took 10 s. With
-	// this it takes 5 s, and more gains nothing (journal/fleet-start.md).
+	// all. At the peak every sample is late, and under leastShare the target's fleet took 10 s.
+	// With this it takes 5 s, and more gains nothing (journal/fleet-start.md).
 	startingShare = 0.25
 	// leastCores keeps a small or crowded machine from starving its storage nodes.
 	leastCores = 0.25

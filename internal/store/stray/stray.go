@@ -74,7 +74,8 @@ func Search(ctx context.Context, c *coord.Client, nodes port.Dialer, found func(
 		}
 		addrs := namedTwice(askSome(ctx, nodes, c.Nodes()), c.Joined.Load())
 		isKnown := func(addr string) bool { return slices.Contains(c.Members(), addr) }
-		if addrs = slices.DeleteFunc(addrs, isKnown); len(addrs) > 0 {
+		addrs = slices.DeleteFunc(addrs, isKnown)
+		if len(addrs) > 0 {
 			slog.Info("other storage nodes name members that this one does not know", "at", addrs)
 			found(addrs...)
 			c.Suggest(addrs)
