@@ -20,6 +20,9 @@ const (
 	// These estimate a member's processor time under TLS (journal/work-gate.md).
 	lookupCost    = 18 * time.Microsecond
 	lookupKeyCost = 2 * time.Microsecond
+	// Errands need no TCP, and the more there are, the more share each wakeup. At this cost, the
+	// gate's least budget carries the target's bursts twice over (journal/linger-from-load.md).
+	errandCost = lookupCost / 3
 	// A caller is told of a wait from noticeableWait on, which is well before it would hedge.
 	noticeableWait = 25 * time.Millisecond
 )
@@ -103,6 +106,9 @@ func (s *lookups) take(f fastlane.Frame, from udp.Addr) {
 		return
 	}
 	work := workgate.Work{Class: workgate.LookupFrames, Owner: s.owner, Cost: lookupCost}
+	if s.errands != nil {
+		work.Cost = errandCost
+	}
 	for range fastlane.Keys(l.keys) {
 		work.Cost += lookupKeyCost
 	}
