@@ -46,8 +46,9 @@ func (q *Queue[T]) lingersUntil() time.Duration {
 }
 
 // Plenty is how many requests make a batch worth sending without its linger. A few gateways make
-// most of the requests, so this shortens many waits for a few more messages.
-const Plenty = 32
+// most of the requests, so this shortens many waits for a few more messages. At the target, 32
+// would cost 6% more messages than this, and so an eighth more linger.
+const Plenty = 128
 
 // pacedUntil is when the interval and the linger allow a batch, if the one before left at last.
 func (q *Queue[T]) pacedUntil(last time.Duration) time.Duration {

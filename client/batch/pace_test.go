@@ -8,7 +8,7 @@ import (
 )
 
 var gatewayPolicy = Policy{
-	Capacity: 64, InFlight: 1, Stride: time.Hour, FineStride: 2 * time.Millisecond,
+	Capacity: 2 * Plenty, InFlight: 1, Stride: time.Hour, FineStride: 2 * time.Millisecond,
 	MinRetry: time.Second, MaxRetry: time.Second, Backoff: 1,
 }
 
