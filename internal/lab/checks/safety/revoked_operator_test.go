@@ -61,23 +61,28 @@ func (r revokedMember) poseWithLeader(t *testing.T, leader string) *atomic.Bool 
 
 // actsAtRevokedMember says whether a command sends its action to a thief. A command takes the
 // member whose status completes a majority, so the thief answers after one honest member, and
-// before the other.
+// before the other. A command that is told of only one honest member is sure to meet that order.
 func actsAtRevokedMember(t *testing.T, binary string) bool {
 	r := newRevokedMember(t)
 	tookAction := r.poseAsLeader(t)
-	hasActed := false
-	for round := 0; round < 10 && !hasActed; round++ {
-		late := r.honest[round%2]
-		late.Freeze()
-		time.AfterFunc(600*time.Millisecond, late.Thaw)
+	pause := func(addrs string) {
 		labtest.Await(t, func() error {
 			err := exec.CommandContext(labtest.Context(t), binary,
-				"pause", "--addr", r.AddrFlag(), "--certs", r.Certs(trust.Admin)).Run()
-			hasActed = tookAction.Load()
+				"pause", "--addr", addrs, "--certs", r.Certs(trust.Admin)).Run()
+			if tookAction.Load() {
+				return nil
+			}
 			return err
 		})
 	}
-	return hasActed
+	for round := 0; round < 10 && !tookAction.Load(); round++ {
+		pause(r.honest[round%2].Addr + "," + r.robbed.Addr)
+		late := r.honest[round%2]
+		late.Freeze()
+		time.AfterFunc(600*time.Millisecond, late.Thaw)
+		pause(r.AddrFlag())
+	}
+	return tookAction.Load()
 }
 
 func TestAnOperatorsCommandDoesNotGoToARevokedMember(t *testing.T) {
