@@ -53,7 +53,7 @@ func (s *gcScene) leap(by time.Duration) {
 // after lets some seconds pass.
 func (s *gcScene) after(seconds int) placement.GCState {
 	for range seconds {
-		s.clock.sleep(time.Second)
+		s.clock.Sleep(time.Second)
 		s.leap(time.Second)
 	}
 	state, err := s.leader.GC(s.ctx)

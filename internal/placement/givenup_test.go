@@ -29,12 +29,12 @@ func TestUnheardForCountsFromTheLastHeartbeatOrTheStartOfTheTerm(t *testing.T) {
 	for m.leader().UnheardFor(1, 2) < 2*time.Second {
 		time.Sleep(50 * time.Millisecond)
 	}
-	beforeHeartbeat := g.clock.now()
+	beforeHeartbeat := g.clock.Now()
 	_, refusal := m.beatWith(2, incarnation.Stamp{})
 	if refusal != nil {
 		t.Fatal(refusal)
 	}
-	if got := m.leader().UnheardFor(1, 2); got > g.clock.now()-beforeHeartbeat {
+	if got := m.leader().UnheardFor(1, 2); got > g.clock.Now()-beforeHeartbeat {
 		t.Errorf("after a heartbeat, the nodes have been unheard for %v", got)
 	}
 
@@ -42,13 +42,13 @@ func TestUnheardForCountsFromTheLastHeartbeatOrTheStartOfTheTerm(t *testing.T) {
 	g.mu.Lock()
 	g.records["placement/uptime"] = []byte(fmt.Sprint(int64(time.Hour)))
 	g.mu.Unlock()
-	beforeTerm := g.clock.now()
+	beforeTerm := g.clock.Now()
 	next := g.members[1]
 	next.lead()
 	next.leader()
 	g.skipped.Add(int64(time.Hour))
 	// A jump of the clock counts as one step of the uptime.
-	if got := next.leader().UnheardFor(); got > g.clock.now()-beforeTerm+2*time.Second {
+	if got := next.leader().UnheardFor(); got > g.clock.Now()-beforeTerm+2*time.Second {
 		t.Errorf("in a new term, the nodes have been unheard for %v", got)
 	}
 }

@@ -29,7 +29,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
@@ -46,7 +45,9 @@ type group struct {
 	t       *testing.T
 	ctx     context.Context
 	members []*member
-	clock   *stallFreeClock
+	// Tests skip to within a second of a timer and expect it not to have fired, which a stall on a
+	// busy machine would make untrue.
+	clock *labtest.StallFreeClock
 	// skipped is added to every member's clock.
 	skipped atomic.Int64
 	// oracleTime is the group's clock and the ceiling. Until a test sets it, it holds nothing up.
@@ -138,49 +139,12 @@ func (g *group) bootstrap() {
 	}
 }
 
-// stallFreeClock leaves out the times when this process does not run. Tests skip to within a second
-// of a timer and expect it not to have fired, which a stall on a busy machine would make untrue.
-type stallFreeClock struct {
-	mu      sync.Mutex
-	readAt  time.Time
-	elapsed time.Duration
-}
-
-const longestClockStep = 50 * time.Millisecond
-
-func startStallFreeClock(ctx context.Context) *stallFreeClock {
-	c := &stallFreeClock{readAt: time.Now(), elapsed: seeded.Client().Now()}
-	go func() {
-		for machine.Sleep(ctx, longestClockStep/5) {
-			c.now()
-		}
-	}()
-	return c
-}
-
-func (c *stallFreeClock) now() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	readAt := time.Now()
-	c.elapsed += min(readAt.Sub(c.readAt), longestClockStep)
-	c.readAt = readAt
-	return c.elapsed
-}
-
-// sleep returns once the process has run for a while, however long it stalls meanwhile.
-func (c *stallFreeClock) sleep(length time.Duration) {
-	until := c.now() + length
-	for c.now() < until {
-		time.Sleep(longestClockStep / 5)
-	}
-}
-
 func newEmptyGroup(t *testing.T) *group {
 	if !seeded.Simulated() {
 		t.Parallel()
 	}
 	g := &group{t: t, ctx: labtest.Context(t), records: map[string][]byte{}}
-	g.clock = startStallFreeClock(t.Context())
+	g.clock = labtest.StartStallFreeClock(t.Context(), seeded.Client().Now())
 	for range 3 {
 		addr, reservation, err := cluster.ReserveAddr()
 		labtest.Must(t, err)
@@ -210,7 +174,7 @@ func (g *group) OracleTime() (clockMillis, ceilingMillis int64) {
 
 func (m *member) start() {
 	host, p := seeded.Host(m.t, m.addr)
-	host.Now = func() time.Duration { return m.clock.now() + time.Duration(m.skipped.Load()) }
+	host.Now = func() time.Duration { return m.clock.Now() + time.Duration(m.skipped.Load()) }
 	host.BootDir = m.bootDir
 	disk := slowDisk{m.disk, m.mayReadAll}
 	host.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {

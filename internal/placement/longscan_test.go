@@ -24,8 +24,13 @@ func TestAFollowerPassesOnAScanOfAllRoutes(t *testing.T) {
 	g.members[0].tell(reports...)
 	for _, m := range g.members[:2] {
 		scan := &pdpb.ScanRegionsRequest{Header: header(), StartKey: []byte(bound(0))}
-		//lint:ignore SA1019 Stock clients still make this call.
-		answer, err := m.pd.ScanRegions(g.ctx, scan, grpc.MaxCallRecvMsgSize(1<<30))
+		var answer *pdpb.ScanRegionsResponse
+		// On starved cores, the follower's probes can time out, and it then knows of no leader.
+		err := labtest.ThroughElections(g.ctx, func() (err error) {
+			//lint:ignore SA1019 Stock clients still make this call.
+			answer, err = m.pd.ScanRegions(g.ctx, scan, grpc.MaxCallRecvMsgSize(1<<30))
+			return err
+		})
 		if err != nil || len(answer.Regions) != ranges {
 			t.Fatalf("%s gives %d routes, and %v", m.addr, len(answer.GetRegions()), err)
 		}

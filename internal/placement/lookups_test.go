@@ -73,7 +73,7 @@ func TestAFrameGetsOnlyWhatAMajorityHasAndOnlyFromTheLeader(t *testing.T) {
 	labtest.Must(t, err)
 	held := a.lookUp("a", "h", "l")
 	want(t, "a route that a majority has", <-a.lookUp("a"), "[100/3]")
-	g.clock.sleep(500 * time.Millisecond)
+	g.clock.Sleep(500 * time.Millisecond)
 	want(t, "answers with a route that only the leader has", len(held), 0)
 	a.deaf.Store(false)
 	want(t, "routes after the split", <-held, "[100/3 200/4 none]")

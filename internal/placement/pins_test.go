@@ -138,7 +138,7 @@ func splitAmidFailovers(f *fleet, granted pdext.Pins) bool {
 			want(f.t, "a lease ends beyond the limit", granted.EndsMillis > limit, false)
 		}
 		split := f.report(report(200, "g", "k", 4, 1))
-		f.clock.sleep(termMillis * time.Millisecond)
+		f.clock.Sleep(termMillis * time.Millisecond)
 		if f.has(split) {
 			want(f.t, "a pin outlasts its route", granted.EndsMillis >= now, false)
 			return true

@@ -20,7 +20,7 @@ func TestAPurgeByKeyLeavesNoOlderPieceOfItsRoute(t *testing.T) {
 	a.lead()
 	a.tell(report(200, "g", "", 4, 1))
 	labtest.Must(t, a.leader().Purge(g.ctx, []byte("h"), []byte("h\x00")))
-	g.clock.sleep(time.Second) // Member b applies the purge too.
+	g.clock.Sleep(time.Second) // Member b applies the purge too.
 	a.stop()
 	c.deaf.Store(false)
 	c.lead()

@@ -106,7 +106,7 @@ func TestMaintenanceIsRefusedOnlyWhileACutIsStillReported(t *testing.T) {
 		outcome := make(chan error, 1)
 		go func() { outcome <- a.leader().Maintain(g.ctx, time.Hour, 1) }()
 		for len(outcome) == 0 {
-			g.clock.sleep(500 * time.Millisecond)
+			g.clock.Sleep(500 * time.Millisecond)
 			nodes.say(a, 2, later)
 			nodes.say(a, 3, protocol.Serving{})
 		}

@@ -45,10 +45,10 @@ func TestEveryRangeHasARouteSoonAfterARestore(t *testing.T) {
 		r := report(1000+10*i, fmt.Sprintf("k%05d", i), fmt.Sprintf("k%05d", i+1), 4, 1)
 		f.report(r, i%nodes+1, (i+1)%nodes+1, (i+2)%nodes+1)
 	}
-	f.clock.sleep(2 * time.Second)
+	f.clock.Sleep(2 * time.Second)
 	f.skipped.Add(int64(answerDelay))
 	for range 100 {
-		f.clock.sleep(100 * time.Millisecond)
+		f.clock.Sleep(100 * time.Millisecond)
 		if rejected := rejections.Load(); rejected > ranges/10 {
 			t.Fatalf("with answers %v late, %d of %d honest reports were rejected, "+
 				"after %d questions", answerDelay, rejected, ranges, questions.Load())

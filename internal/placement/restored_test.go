@@ -98,7 +98,7 @@ func TestANodeWhoseRemovalARestoreHasMissedIsRemovedAgain(t *testing.T) {
 	missed, err := json.Marshal(roll.Missed{Removed: contents.RemovedIn(rolled, contents.Records)})
 	labtest.Must(t, err)
 	labtest.Must(t, a.Term().Commit(a.ctx, map[string][]byte{roll.MissedKey: missed}))
-	a.clock.sleep(3 * time.Second)
+	a.clock.Sleep(3 * time.Second)
 	for id, isServing := range map[rangemap.NodeID]bool{4: false, 5: true} {
 		node, err := a.leader().Node(a.ctx, id)
 		labtest.Must(t, err)

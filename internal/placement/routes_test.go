@@ -310,7 +310,7 @@ func (m *member) answersNothing(unlessVersion uint64) {
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	go func() {
-		m.clock.sleep(500 * time.Millisecond)
+		m.clock.Sleep(500 * time.Millisecond)
 		cancel()
 	}()
 	answer, err := m.pd.GetRegion(ctx, &pdpb.GetRegionRequest{

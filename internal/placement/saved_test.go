@@ -156,7 +156,7 @@ func TestWhateverWasToldSurvivesEachRecoveryThatClaimsToKeepIt(t *testing.T) {
 			func() { j.membersKeepUp.Store(random.IntN(2) == 0) },
 			func() {
 				j.skipped.Add(int64(10 * time.Second)) // Silent nodes can then be given up.
-				j.clock.sleep(time.Second)
+				j.clock.Sleep(time.Second)
 				j.leap(time.Second)
 			},
 			func() {

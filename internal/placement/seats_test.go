@@ -109,7 +109,7 @@ func TestADrainedNodeStaysUntilItIsNobodysNotary(t *testing.T) {
 		return node.State == rangemap.Removed
 	}
 	for range 8 {
-		g.clock.sleep(500 * time.Millisecond)
+		g.clock.Sleep(500 * time.Millisecond)
 		if isRemoved() {
 			t.Fatal("it was removed while it was still a notary")
 		}
@@ -146,7 +146,7 @@ func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {
 		for node, from := range nodes.running {
 			want(t, "has no seats", a.beatConsenting(node, from, seats.Consent{}).IsZero(), true)
 		}
-		g.clock.sleep(200 * time.Millisecond)
+		g.clock.Sleep(200 * time.Millisecond)
 	}
 	want(t, "records of seats", len(g.Records("placement/seats/")), 0)
 	labtest.Must(t, a.leader().FinalizeUpgrade(g.ctx))

@@ -41,7 +41,7 @@ func TestBothHalvesOfAForgottenSplitGetRoutesAfterRecover(t *testing.T) {
 				if f.has(f.report(report(400, "k", "p", 4, 5), 1, 4, 5)) {
 					return
 				}
-				f.clock.sleep(step / 3)
+				f.clock.Sleep(step / 3)
 				f.skipped.Add(int64(2 * step / 3))
 			}
 			t.Fatalf("all its three replicas are well, but the upper half has no route after %v",

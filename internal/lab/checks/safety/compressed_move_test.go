@@ -19,6 +19,20 @@ func paddedStatement(to []byte, row int) []byte {
 	return append(to, bytes.Repeat([]byte{' '}, 4096-len(to))...)
 }
 
+// afterRunningFor is cancelled once the test has run that long. The times when it gets no core do
+// not count, since the copies that it waits for then get none either.
+func afterRunningFor(t *testing.T, limit time.Duration) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	clock := labtest.StartStallFreeClock(ctx, 0)
+	go func() {
+		defer cancel()
+		for clock.Now() < limit && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	return ctx
+}
+
 // A copy's first deadline comes from the range's size on the disk, which is compressed. The copy is
 // sent, and paced, as it was written. Every setting here is the default. The range reports less
 // than split_bytes, and its copy takes 98 s at its rate of 20 MB/s, which is past that deadline.
@@ -34,10 +48,8 @@ func TestANodeWhoseRowsCompressWellCanBeDrained(t *testing.T) {
 	s.nodeID(spare)
 	s.mustRun("resume")
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
 	began := time.Now()
-	drain := exec.CommandContext(ctx, labtest.Binary(t),
+	drain := exec.CommandContext(afterRunningFor(t, 3*time.Minute), labtest.Binary(t),
 		"drain", "3", "--yes", "--addr", s.AddrFlag())
 	if said, err := drain.CombinedOutput(); err != nil {
 		list, _ := s.run("range", "list")
@@ -72,7 +84,7 @@ func TestRangesWhoseRowsCompressWellAreRepaired(t *testing.T) {
 	s.mustRun("resume")
 
 	// At the budget of 80 MB/s, all the rows can be copied in 98 s.
-	for end := time.Now().Add(4 * time.Minute); time.Now().Before(end); {
+	for ctx := afterRunningFor(t, 4*time.Minute); ctx.Err() == nil; {
 		short, err := s.run("range", "list", "--state", "short", "--json")
 		if err == nil && !strings.Contains(short, `"replicas"`) {
 			return

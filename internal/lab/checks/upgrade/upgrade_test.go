@@ -51,8 +51,14 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 
 	t.Log("upgrade one member, and let it fill an old member that has lost its disk")
 	labtest.Must(t, r.roll(r.next, a))
-	r.expectStatus(`(?m)^a .* leader .* `+nextRelease+` `, `(?m)^b .* `+version.Release+` `,
-		fmt.Sprintf("use format level %d", version.MaxFormatLevel), "An upgrade is under way")
+	labtest.Must(t, r.await(func() error {
+		// An election may have taken the lead from it since.
+		if _, err := r.run(r.old, "member", "handover", a.Name); err != nil {
+			return err
+		}
+		return r.checkStatus(`(?m)^a .* leader .* `+nextRelease+` `,
+			`(?m)^b .* `+version.Release+` `, usesNewestLevel, "An upgrade is under way")
+	}))
 	r.expectRefusal("upgrade every storage node first", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, r.roll(r.next, r.Stores...))
 	r.expectRefusal("b, c cannot read format level", r.next, "upgrade", "finalize", "--yes")
@@ -75,7 +81,7 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 	labtest.Must(t, a.Stop())
 	r.expectRefusal("does not hear a", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, r.roll(r.next, a))
-	_, err := r.run(r.next, "upgrade", "finalize", "--yes")
+	_, err := r.runThroughElections("", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, err)
 	r.expectStatus(fmt.Sprintf("use format level %d", nextLevel))
 	labtest.Must(t, r.await(func() error {
@@ -161,32 +167,54 @@ func (r *rollout) run(binary string, args ...string) (string, error) {
 	return string(output), err
 }
 
+// metElection matches what a command says if the leader has changed, or is about to.
+var metElection = regexp.MustCompile(
+	"no member leads|the leader (was replaced|changed|does not hear|has not heard)")
+
+// runThroughElections repeats a command while it fails only for an election. It returns at once if
+// the command succeeds, or is refused with why, unless that is empty.
+func (r *rollout) runThroughElections(
+	why, binary string, args ...string,
+) (output string, err error) {
+	_ = r.await(func() error {
+		output, err = r.run(binary, args...)
+		isExpected := why != "" && strings.Contains(output, why)
+		if !isExpected && metElection.MatchString(output) {
+			return err
+		}
+		return nil
+	})
+	return output, err
+}
+
 func (r *rollout) expectRefusal(why, binary string, args ...string) {
 	r.t.Helper()
-	output, err := r.run(binary, args...)
+	output, err := r.runThroughElections(why, binary, args...)
 	if err == nil || !strings.Contains(output, why) {
 		r.t.Fatalf("%v should be refused with %q, but gives %v:\n%s", args, why, err, output)
 	}
 }
 
-// expectStatus requires that the old release's `meridian status` matches all the patterns.
 func (r *rollout) expectStatus(patterns ...string) {
 	r.t.Helper()
-	labtest.Must(r.t, r.await(func() error {
-		output, err := r.run(r.old, "status")
-		for _, pattern := range patterns {
-			if !regexp.MustCompile(pattern).MatchString(output) {
-				return fmt.Errorf("the status lacks %q:\n%s", pattern, output)
-			}
+	labtest.Must(r.t, r.await(func() error { return r.checkStatus(patterns...) }))
+}
+
+// checkStatus fails unless the old release's `meridian status` matches all the patterns.
+func (r *rollout) checkStatus(patterns ...string) error {
+	output, err := r.run(r.old, "status")
+	for _, pattern := range patterns {
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			return fmt.Errorf("the status lacks %q:\n%s", pattern, output)
 		}
-		return err
-	}))
+	}
+	return err
 }
 
 func (r *rollout) backUp(binary string) []byte {
 	r.t.Helper()
 	path := filepath.Join(r.t.TempDir(), "backup")
-	_, err := r.run(binary, "backup", path)
+	_, err := r.runThroughElections("", binary, "backup", path)
 	labtest.Must(r.t, err)
 	content, err := os.ReadFile(path)
 	labtest.Must(r.t, err)
