@@ -99,6 +99,7 @@ func TestRemovedRulesOfRestAreCaught(t *testing.T) {
 		{staying, "after a mere count", "unchanged.go",
 			"u.asked.SerialOf(m.Index)", "m.Index"},
 		{staying, "after a later term", "unchanged.go", "r.logEnd() != theirs", "false"},
+		{staying, "after a shorter log", "replica.go", "r.Applied >= r.servesFrom", "true"},
 		{staying, "is not applied", "replica.go", "r.Applied == r.Last", "true"},
 		{"TestAnIdleNodeAsksNoReplica", "has changed in its rest", "resting.go",
 			"case p.outlook != before:", "case false:"},
