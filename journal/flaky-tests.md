@@ -177,6 +177,15 @@ on 18 cores that were given two to four times their load. The first such run rep
 
 Tests compile their mutants on every core at once, which we take to be what makes leaders late in CI. The suite now runs those compilers under `nice`. We did not measure what that gains.
 
+## A crowded machine, again
+
+| what failed | cause | what we saw |
+|---|---|---|
+| `TestAFollowerPassesOnAScanOfAllRoutes` | On a starved core, a follower finds no path to the leader within its 2 s. | With six copies on one busy core, four failed before the change, and none after it. Simulated time was tried first, and the process died, probably because it collects no garbage. |
+| `TestTheSurveyOfAnOperatorsCommandIsMissedWhenRemoved` | By reading, the survey waits for the frozen member, so the thief won only during an election. | It failed in a full run, and in one of four by itself. Now the thief won the first round in six runs of six. |
+| `TestARollingUpgradeARollbackAndFinalizingUnderLoad` | By reading, it waited for the status to name one leader, which a single election made false for good. Finalizing was tried only once. | Three runs with members that paused at random all passed before the change: such pauses also give the lead back. |
+| The two tests of rows that compress well | At idle priority, copies that need 98 s took over 3 and 4 minutes. | Both had used their usual processor time, and were still copying. They passed in seven full runs of seven. Marking them quiet would have added about a minute to CI. |
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -1688,6 +1688,7 @@ These changes were not named above:
 |---|---|---|
 | `TestScatterAndSplitRegionsSendCommands` | It scatters two ranges that share their nodes, since [one range is even by itself](spreading-a-span.md). | Yes. It awaits the same command. |
 | The transcript `stand-ins` | Repair chooses other targets now, so it asks to merge ranges 27 and 28, which lie as 2 and 3 did. | Yes. It shows the same two refusals. |
+
 ## Elections in lists
 
 | test | what changed | as strict? |
@@ -1698,3 +1699,32 @@ These changes were not named above:
 | `TestAnswersToAPeerAreShort` | Its false list names range 1 in term 1, since the term 0 now takes a range out of a list. | Yes. |
 | `TestAnIdleNodeAsksNoReplicaAndSendsNoList` | It ages the acks where it deleted them, and `checkResting` also compares acks with the lists. | Stricter. |
 | Mutants of resting, waking, following and the notaries | They quote the moved lines of the same safeguards. | Yes, by the same tests. |
+
+## A second reading, from the linger from load to elections in lists
+
+A model that wrote none of these changes read every changed test between adf94f01 and 1162a21f against its diff.
+
+| entry | as strict? |
+|---|---|
+| The linger from load | Yes. Of the deleted test, "a linger ends" and "none starts" are still checked by the two last cases of `TestLingeringShortensTheLongestWaits`. One case there got its old name back. |
+| `TestSimulator` damages no disk while a key has no route | Yes. The same check decides when a run has recovered, so that now needs every key routed too. |
+| The tests that ask whether a replica is down | Yes. The test of a cut-off leader still demands three further reports, and the dead replica in each. |
+| Deals and copy slots | Yes. Both await the same command and the same refusals. |
+| "A leader serves before it has applied" | **No.** With two safeguards removed, nothing showed that the first is needed. It has a mutant of its own again, in `TestRemovedRulesOfRestAreCaught`. |
+| Runs that switch the format level | **No.** No run recovered at level 2 any more, where every upgrade from 0.2.0 stays until it is finalized. Half of these runs stay there again. |
+| `waking_test.go`, `TestAnswersToAPeerAreShort`, `TestAnIdleNodeAsksNoReplicaAndSendsNoList`, and the moved quotes | Yes. Only their set-up changed. |
+| The three scenes of keepers with `//suite:steady` | They are new, so nothing was lost. They still run on three seeds, but a keeper's replacement is never tried while members pause. |
+| Not named above: the tests of `rollkeeper` moved, and those of `gateways` follow its new brief | Yes. |
+| Not named above: `TestAnEmptyNodeReplacesOneThatHadMovedAlsoAfterAFailover` | It lost its mark, and commits the new record of an arrival. `TestANewLeaderKnowsThatAMovedNodeHasServed` and its mutant show that the leader does so too. |
+
+## Chance failures on a crowded machine
+
+[flaky-tests.md](flaky-tests.md#a-crowded-machine-again) has the causes.
+
+| test | what changed | as strict? |
+|---|---|---|
+| `TestARollingUpgradeARollbackAndFinalizingUnderLoad`, and the helpers of the other upgrades | It hands the lead over again until the status shows it. A command is repeated after an election, and after no other error. | Yes. A command that should be refused and succeeds still fails it at once. |
+| `TestANodeWhoseRowsCompressWellCanBeDrained`, `TestRangesWhoseRowsCompressWellAreRepaired` | Their 3 and 4 minutes leave out each stall of the test's process beyond 50 ms. | On a machine that does not stall, the limits are the same. |
+| `TestAFollowerPassesOnAScanOfAllRoutes` | It asks again if the follower knows no leader. | Yes, and its bug now has a mutant. |
+| `TestAnOperatorsCommandDoesNotGoToARevokedMember` and its mutant | Each round also runs the command with only the thief and one honest member. | Stricter. |
+| `TestInheritedCopiesReachThePlannerWithinBounds` | It encodes its long list itself, since the library now sends none. | Yes. The assertions are the same. |
