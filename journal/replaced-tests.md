@@ -1726,5 +1726,5 @@ A model that wrote none of these changes read every changed test between adf94f0
 | `TestARollingUpgradeARollbackAndFinalizingUnderLoad`, and the helpers of the other upgrades | It hands the lead over again until the status shows it. A command is repeated after an election, and after no other error. | Yes. A command that should be refused and succeeds still fails it at once. |
 | `TestANodeWhoseRowsCompressWellCanBeDrained`, `TestRangesWhoseRowsCompressWellAreRepaired` | Their 3 and 4 minutes leave out each stall of the test's process beyond 50 ms. | On a machine that does not stall, the limits are the same. |
 | `TestAFollowerPassesOnAScanOfAllRoutes` | It asks again if the follower knows no leader. | Yes, and its bug now has a mutant. |
-| `TestAnOperatorsCommandDoesNotGoToARevokedMember` and its mutant | Each round also runs the command with only the thief and one honest member. | Stricter. |
+| `TestAnOperatorsCommandDoesNotGoToARevokedMember` and its mutant | Four more rounds tell the command of only the thief and one honest member. | Stricter. |
 | `TestInheritedCopiesReachThePlannerWithinBounds` | It encodes its long list itself, since the library now sends none. | Yes. The assertions are the same. |

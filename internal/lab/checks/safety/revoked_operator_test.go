@@ -65,22 +65,19 @@ func (r revokedMember) poseWithLeader(t *testing.T, leader string) *atomic.Bool 
 func actsAtRevokedMember(t *testing.T, binary string) bool {
 	r := newRevokedMember(t)
 	tookAction := r.poseAsLeader(t)
-	pause := func(addrs string) {
-		labtest.Await(t, func() error {
-			err := exec.CommandContext(labtest.Context(t), binary,
-				"pause", "--addr", addrs, "--certs", r.Certs(trust.Admin)).Run()
-			if tookAction.Load() {
-				return nil
-			}
-			return err
-		})
+	pause := func(addrs string) error {
+		return exec.CommandContext(labtest.Context(t), binary,
+			"pause", "--addr", addrs, "--certs", r.Certs(trust.Admin)).Run()
+	}
+	for round := 0; round < 4 && !tookAction.Load(); round++ {
+		// The two accuse each other, so the command may refuse both.
+		_ = pause(r.honest[round%2].Addr + "," + r.robbed.Addr)
 	}
 	for round := 0; round < 10 && !tookAction.Load(); round++ {
-		pause(r.honest[round%2].Addr + "," + r.robbed.Addr)
 		late := r.honest[round%2]
 		late.Freeze()
 		time.AfterFunc(600*time.Millisecond, late.Thaw)
-		pause(r.AddrFlag())
+		labtest.Await(t, func() error { return pause(r.AddrFlag()) })
 	}
 	return tookAction.Load()
 }
