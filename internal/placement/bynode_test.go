@@ -128,6 +128,31 @@ func TestAPinDoesNotWaitForTheMapLock(t *testing.T) {
 	labtest.Must(t, f.leader.Inspect(f.ctx, look))
 }
 
+func TestAPinWaitsForTheFollowersOnlyIfItsEpochIsNew(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	f, _ := newPinnedFleet(t)
+	f.answers(3, protocol.Holds)
+	f.members[1].deafen()
+	f.members[2].deafen()
+	isPinned := func(confVer uint64) bool {
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		route := pdext.RouteVersion{ID: 200, Epoch: rangemap.Epoch{Version: 3, ConfVer: confVer}}
+		asNode := trust.WithCaller(ctx, f.joiner(3, true).Caller)
+		granted, err := f.leader.PinRoutes(asNode, 3, []pdext.RouteVersion{route})
+		return err == nil && granted.IsPinned[0]
+	}
+	elected := report(200, "g", "p", 3, 1)
+	elected.Term++
+	f.takes(f.report(elected))
+	want(t, "pinned after an election", isPinned(1), true)
+	elected.Region.RegionEpoch.ConfVer++
+	f.takes(f.report(elected))
+	want(t, "pinned at an epoch that no follower has", isPinned(2), false)
+}
+
 func TestEachRuleOfNewsByNodeIsMissedWhenTakenOut(t *testing.T) {
 	for name, m := range map[string]struct {
 		mutant.Mutant
@@ -137,6 +162,11 @@ func TestEachRuleOfNewsByNodeIsMissedWhenTakenOut(t *testing.T) {
 			File: "internal/placement/routes.go", Old: "if r.takesHints {", New: "if true {",
 			Says: "the leader for nodes",
 		}, "TestAHintRoutes"},
+		"a new epoch is pinned at once": {mutant.Mutant{
+			File: "internal/placement/rangemap/report.go",
+			Old:  "m.routes.lastReshaped = s.stamp", New: "",
+			Says: "that no follower has",
+		}, "TestAPinWaitsForTheFollowers"},
 		"a list outlasts its term": {mutant.Mutant{
 			File: "internal/placement/rangemap/map.go",
 			Old:  "m.clearUnheard()", New: "",

@@ -85,7 +85,7 @@ func (l *Leader) PinRoutes(
 			isCurrent := isKnown && (upToDate || r.Fresh) && r.Epoch == asked.Epoch
 			if isCurrent && table.MayPin(node, &r) {
 				granted.IsPinned[i] = true
-				newest = max(newest, r.Stamp)
+				newest = max(newest, m.EpochStamp(&r)) // A pin says nothing of the leader.
 			}
 		}
 	})

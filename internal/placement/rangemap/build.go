@@ -237,6 +237,7 @@ func (m *Map) Adopt(built *Map) bool {
 	m.sizeClasses = built.sizeClasses
 	m.highestID = built.highestID
 	m.routes.last = built.routes.last
+	m.routes.lastReshaped = built.routes.last
 	m.routes.entries = built.routes.entries
 	m.buckets = built.buckets
 	for _, n := range m.nodes {

@@ -113,8 +113,8 @@ func (m *Map) put(r *Range) error {
 	sameNodes := slices.EqualFunc(stored, r.Replicas, func(a, b Replica) bool {
 		return a.Node == b.Node
 	})
-	rerouted := !sameNodes || s.epoch != r.Epoch || s.term != r.Term ||
-		s.leaderAmong(stored) != r.Leader
+	reshaped := !sameNodes || s.epoch != r.Epoch
+	rerouted := reshaped || s.term != r.Term || s.leaderAmong(stored) != r.Leader
 	// changed is about the fingerprint. Most reports change only the load, which is not in it.
 	changed := rerouted || model.RoundedSize(s.bytes) != model.RoundedSize(r.Bytes) ||
 		!slices.EqualFunc(stored, r.Replicas, func(a, b Replica) bool {
@@ -156,6 +156,9 @@ func (m *Map) put(r *Range) error {
 	}
 	if rerouted {
 		s.routeStamp = s.stamp
+	}
+	if reshaped {
+		m.routes.lastReshaped = s.stamp
 	}
 	m.addToTotals(at, +1)
 	return nil

@@ -13,6 +13,8 @@ func (s StampSpan) Len() int { return int(s.Through - s.After) }
 // and the map keeps nothing for each reader.
 type routeLog struct {
 	last Stamp
+	// lastReshaped is the latest stamp at which a range got other keys, nodes or another epoch.
+	lastReshaped Stamp
 	// entries are in order of stamp. One is obsolete if its slot has a later stamp by now, or if
 	// its tombstone is no longer needed. At most about half are obsolete.
 	entries paged[routeEntry]
@@ -71,6 +73,10 @@ func (m *Map) isObsolete(e routeEntry) bool {
 
 // Stamp returns the stamp of the latest change.
 func (m *Map) Stamp() Stamp { return m.routes.last }
+
+// EpochStamp is a stamp at which the map already had a route of its own in all but its leader and
+// its term. Amid a flood of elections, that is much earlier than the route's Stamp.
+func (m *Map) EpochStamp(route *Range) Stamp { return min(route.Stamp, m.routes.lastReshaped) }
 
 // AppendRoutes encodes the ranges that changed after since, until buffer has about limitBytes. It
 // returns the stamp to go on from.
