@@ -1,7 +1,7 @@
 # A member's memory, and the first reports
 
 **Summary.** At 4 million ranges a member took 2.6 GiB, and their first reports took 55 to 79 s. It now takes 1.5 GiB, because a range is a quarter smaller, gateways keep no
-connections, and the garbage is a twelfth of the heap and not a third. **First reports take 44 to 55 s, and miss their target of 25.**
+connections, and the garbage is a twelfth of the heap and not a third. **First reports take 31 to 41 s, and miss their target of 25.**
 
 ## The bytes of a range
 
@@ -64,3 +64,17 @@ tiles and their keys. Prefetching mostly moves that time. The rest is flat: no o
 | Leaves of 63 tiles | 22.9 | 16.7 |
 
 25 s would leave 6.3 µs for everything, and a follower needs 5 to learn a route. That takes several goroutines, and so a map in parts by key, or sorting a flood and loading it in bulk as a cold start does.
+
+## Reports in the order of their keys
+
+A node's queue was a Go map, so each pack hit the whole of the leader's map at random. The queue now keeps its order, and a node fills it by key. The nodes get receipts in turn, so they should move through the keys together,
+and the leader's inserts stay within about 130,000 ranges. In `BenchmarkFlood`, which has that order, a report takes 2.2 µs.
+
+| first reports of 4 million, s | before | after |
+|---|---|---|
+| three runs side by side on a VM, with 10 cores each | 52.6 | 40.9, 40.3 |
+| on the same VM, beside runs that were at other stages | 52.1 | 32.3, 30.5 |
+| on a crowded machine | 43.3 | 42.7 |
+
+The crowded machine showed no gain, and there even the nodes' records missed the caches. In its profile the prefetching of places fell from 2.8 s in 18 to 1.2. What is left is flat, and three tenths of the time go to
+waiting for the lock: behind exports to the followers and the file, heartbeats, the planner and the count for `status`. Ten million took 83 s on that machine, so the time grows no faster than the ranges.

@@ -1,7 +1,26 @@
 # A lost zone is news about its nodes
 
-**Summary.** At 4 million ranges, a lost zone's new leaders were routed after 46 s, and after its return 53 s. A lookup now names the voter whose heartbeat lists the range,
+**Summary.** At 4 million ranges, a lost zone's new leaders were routed after 46 s, and after its return 53 s. Now it is 3 to 4 s, and 4 to 7. A lookup now names the voter whose heartbeat lists the range,
 and a node lists the peers that it does not hear, in place of a report for each range. Pins no longer wait for the map's lock. All checks here are a model's.
+
+## Results
+
+Each run was `meridian-lab bench all --gateways 200 --rate 50000 --route-rate 1000 --ranges 4000000 --stores 500 --callers 50 --server-cores 6 --events zone-return`, and no answer was wrong.
+The VM had 32 cores, and ran three of these side by side on 10 each. The others had 12 cores of a crowded machine. *Routed* is what a gateway's lookup says, for one range of each successor.
+*Corroborated* is when the range map has it, which the planner and the route feed wait for. Before, the two were the same.
+
+| seconds | the loss: routed | corroborated | the return: routed | corroborated | median pin, ms | slowest pin, ms |
+|---|---|---|---|---|---|---|
+| before, on the VM | 50.6 | 50.6 | 66.3 | 66.3 | | |
+| after, on the VM | 3.3 | 42.6 | 5.3 | 49.4 | 4.6 | 594 |
+| before, while the machine was idle | 46.1 | 46.1 | 52.5 | 52.5 | | |
+| after, crowded | 3.1 | 57.9 | 7.3 | 66.8 | 7.0 | 195 |
+| the same | 3.4 | 45.1 | 3.7 | 73.5 | 4.4 | 134 |
+| the same | 3.9 | 51.9 | 5.5 | 88.0 | 5.3 | 105 |
+
+**All of the gain in routing is the hints'.** Health by node can have gained only in the columns of corroboration: at most 16 and 25% on the VM, where the leader also read its clock less often.
+We had expected far more, since it removes two reports in three. But nodes already sent changed routes first, so the rest only filled the minute after. Corroboration costs about 17 µs for each range
+under the map's lock, half for the claim and half for the answer, and that is now the limit. Commands for those ranges wait that long, and so does the feed.
 
 ## Hints
 
@@ -28,3 +47,6 @@ The placement simulator plays its random scenarios both ways, and a repair begin
 ## Pins
 
 `PinRoutes` took the map's lock twice, behind the planner, the dashboard and every waiting report. It now takes only the lock of lookups. That is enough, because whoever else uses the table of leases is about to change a route, and so holds that lock for writing.
+
+The slowest pins above probably waited for a watermark, since their ranges had just changed leaders. A pin names only an epoch, so it now waits only if some range's epoch has changed since the last watermark.
+The earlier 200 to 500 ms were measured with real storage nodes, and this benchmark took no pins then.

@@ -109,9 +109,13 @@ func (r *run) feedRestart(ctx context.Context, row *Row) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	// Without a gateway that stays, the servers would soon make no more editions.
-	if _, err := r.fedRouter(ctx, client.Span{End: r.Nodes.Key(1)}); err != nil {
-		return err
+	// A server that nobody polls keeps no edition, and would first have to copy one. In a fleet,
+	// every follower has gateways that stay. Each picks its server by chance.
+	const staying = 10
+	for range staying {
+		if _, err := r.fedRouter(ctx, client.Span{End: r.Nodes.Key(1)}); err != nil {
+			return err
+		}
 	}
 	var confVer uint64
 	for _, figure := range []string{"without a file", "with it", "after the moves"} {
