@@ -219,6 +219,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | releases 0.1.0 to 0.2.0, and their builds | what it records |
 |---|---|
 | [breaking-lookups-and-refusals](runs/breaking-lookups-and-refusals.md) | Trials of lookups as datagrams, gateways' reports, the dashboard, recoveries and moving in. |
+| [breaking-nodes-and-agents](runs/breaking-nodes-and-agents.md) | Trials of keepers, the agent and its clients, an engine from the documents, health by node, and spreads. |
 | [breaking-saved-state](runs/breaking-saved-state.md) | Trials of moving in, pinned loops, saved routes and tickets, and a first contact that lies. |
 | [breaking-tickets](runs/breaking-tickets.md) | Trials of tickets and saved state, of routes from a saved table, and of shared event loops. |
 | [second-reading-of-clients](runs/second-reading-of-clients.md) | Trials of `client/txn`, the commands, stolen keys and the upgrade from 0.1.1. |

@@ -236,6 +236,8 @@ func (c rangeSpreadCmd) look(ctx context.Context, span admin.Span) (admin.Spread
 
 func stateOfSpread(s admin.Spread) string {
 	switch {
+	case s.IsDone && s.Held > 0:
+		return words.Count(s.Held, "range") + " cannot be dealt yet: see `meridian explain`"
 	case s.IsDone:
 		return "as even as the rules and the nodes allow"
 	case s.IsPaused:

@@ -35,6 +35,14 @@ func TestASpanIsSplitDealtOutAndKeptThroughAFailover(t *testing.T) {
 	s.shows("range spreads", "No span is kept spread")
 }
 
+func TestASpreadBesideADeadNodeIsNotCalledEven(t *testing.T) {
+	c, s := startSix(t, 1)
+	const span = "range spread --start order/000 --end order/999 --parts 12"
+	s.shows(span, "as even as")
+	c.Stores[0].Kill()
+	s.until(0, "range spreads", "ranges cannot be dealt yet")
+}
+
 func TestTheKeysOfASpreadComeFromFlagsAndFiles(t *testing.T) {
 	_, s := startSix(t, 1)
 	file := filepath.Join(t.TempDir(), "keys")

@@ -436,6 +436,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-copies](slow-copies.md): repair never finishes over slow links.
 - [split-reports-another-split](split-reports-another-split.md): `range split --key` reports success after somebody else's split.
 - [slow-flicker](slow-flicker.md): nodes that were slow in turn passed their leaders round without end.
+- [spread-misses-uuids](spread-misses-uuids.md): a span of UUIDs was cut where no key can be.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
 - [survey-uses-the-slice-up](survey-uses-the-slice-up.md): while thousands of nodes joined, each waited for a survey of all the others.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
@@ -611,6 +612,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [handover-called-lost-majority](handover-called-lost-majority.md): a command that met a planned handover said that the majority was lost.
 - [gateway-list-skips-unheard-frontend](gateway-list-skips-unheard-frontend.md): `gateway list` left out the gateways of a frontend that was cut off, and did not say so.
 - [range-list-shows-old-load](range-list-shows-old-load.md): `range list` gave a dead node as the leader of a stopped range, with its last load.
+- [spread-called-even](spread-called-even.md): a span that was all on three nodes was called as even as the nodes allow.
 - [status-misses-inherited-nodes](status-misses-inherited-nodes.md): `status` said HEALTHY after a mistaken `init --cluster-id`.
 - [healthy-beside-cut-gateway](healthy-beside-cut-gateway.md): `status` said HEALTHY while a gateway's calls to one node kept failing.
 - [healthy-before-first-review](healthy-before-first-review.md): just after a failover, `status` could say HEALTHY although a range lacked a replica.

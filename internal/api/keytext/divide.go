@@ -39,15 +39,52 @@ func Divide(start, end Key, parts int) (cuts []Key, ok bool) {
 		shared++
 	}
 	prefix := high[:shared]
+	marks := sharedMarks(low[shared:], high[shared:])
+	from := marks.without(low[shared:])
+	to := marks.without(high[shared:])
 	for _, digits := range alphabets {
-		if between, ok := fractionsBetween(low[shared:], high[shared:], parts, digits); ok {
+		if between, ok := fractionsBetween(from, to, parts, digits); ok {
 			for _, fraction := range between {
-				cuts = append(cuts, keycodec.Encode(slices.Concat(prefix, fraction)))
+				cuts = append(cuts, keycodec.Encode(slices.Concat(prefix, marks.into(fraction))))
 			}
 			return cuts, true
 		}
 	}
 	return nil, false
+}
+
+// A mark is punctuation that both bounds have at the same place, like the dashes of two UUIDs. It
+// is no digit, since every key between them is likely to have it too.
+type mark struct {
+	at   int
+	sign byte
+}
+
+// marks are in order of their places.
+type marks []mark
+
+func sharedMarks(low, high []byte) (found marks) {
+	for at := range min(len(low), len(high)) {
+		if low[at] == high[at] && bytes.IndexByte([]byte("-_/:."), low[at]) >= 0 {
+			found = append(found, mark{at, low[at]})
+		}
+	}
+	return found
+}
+
+func (ms marks) without(text []byte) []byte {
+	text = slices.Clone(text)
+	for _, m := range slices.Backward(ms) {
+		text = slices.Delete(text, m.at, m.at+1)
+	}
+	return text
+}
+
+func (ms marks) into(digits []byte) []byte {
+	for _, m := range ms {
+		digits = slices.Insert(digits, m.at, m.sign)
+	}
+	return digits
 }
 
 func fractionsBetween(low, high []byte, parts int, digits []byte) (between [][]byte, ok bool) {

@@ -19,6 +19,8 @@ func TestASpanIsDividedInTheAlphabetOfItsBounds(t *testing.T) {
 		{"account/", "account/9", 3, "[account/3 account/6]"},
 		{"k1", "k2", 4, "[k13 k15 k18]"},
 		{"id/00", "id/ff", 4, "[id/40 id/80 id/c0]"},
+		{"id/00-00-0", "id/ff-ff-f", 4, "[id/40-00-0 id/80-00-0 id/c0-00-0]"},
+		{"0/000", "1/999", 4, "[0/500 1/000 1/500]"},
 		{"a", "z", 2, "[n]"},
 		{"sale/", "sale0", 2, "[sale/P]"},
 		{`\x00`, `\xff`, 2, `[\x80]`},
@@ -39,6 +41,7 @@ func FuzzCutsAreInOrderAndInsideTheSpan(f *testing.F) {
 	f.Add([]byte("1"), []byte("10"), uint8(200))
 	f.Add([]byte("a"), []byte("a\x00"), uint8(2))
 	f.Add([]byte("b"), []byte("a"), uint8(2))
+	f.Add([]byte("0-"), []byte("1-"), uint8(30))
 	f.Add([]byte("09"), []byte("1"), uint8(255))
 	f.Fuzz(func(t *testing.T, low, high []byte, more uint8) {
 		start := Key(keycodec.Encode(low))

@@ -60,7 +60,10 @@ type DealProgress struct {
 	Ranges int `json:"ranges"`
 	// Unsettled counts the ranges that are being moved, wait for room to be, or have yet to report.
 	Unsettled int `json:"unsettled"`
-	// IsDone says that no move is under way, and that none would make the deal more even.
+	// Held counts those that wait for something else, such as a dead node.
+	Held int `json:"held,omitempty"`
+	// IsDone says that no move is under way, and that none of the other ranges would make the deal
+	// more even.
 	IsDone bool `json:"done"`
 	// Hands has every node that is fit, or has a replica.
 	Hands map[rangemap.NodeID]Hand `json:"nodes"`

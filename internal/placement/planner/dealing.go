@@ -63,6 +63,7 @@ func (d *dealPass) run(ids []rangemap.RangeID) DealProgress {
 			// It has been merged, or was placed earlier.
 		case !isSteady && t != nil && t.need.hold.Cause != "":
 			// It may be held for hours, as beside a dead node, and the others need not wait.
+			d.Held++
 		case !isSteady || (!d.pins.of(id).firm && (d.dealLead(&r) || d.dealReplica(&r))):
 			d.Unsettled++
 		}
