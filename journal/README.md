@@ -218,6 +218,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | releases 0.1.0 to 0.2.0, and their builds | what it records |
 |---|---|
+| [breaking-elections](runs/breaking-elections.md) | Attempts to lose a write through elections in lists, and to stall gateways. |
 | [breaking-lookups-and-refusals](runs/breaking-lookups-and-refusals.md) | Trials of lookups as datagrams, gateways' reports, the dashboard, recoveries and moving in. |
 | [breaking-nodes-and-agents](runs/breaking-nodes-and-agents.md) | Trials of keepers, the agent and its clients, an engine from the documents, health by node, and spreads. |
 | [breaking-saved-state](runs/breaking-saved-state.md) | Trials of moving in, pinned loops, saved routes and tickets, and a first contact that lies. |

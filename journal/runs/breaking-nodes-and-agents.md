@@ -61,3 +61,10 @@ The gateways made 347,000 calls for timestamps, 13,000 lookups and 880 commits. 
 120 parts were dealt out in 28 s under load, to exactly 60 replicas and 20 leaders on each of six nodes. Decimal, hexadecimal and lettered bounds were cut where one would expect. A file of keys with a byte
 order mark, carriage returns and repeats was read rightly, and 15 bad command lines were refused. `--keep 3d` is among those. Two bugs were found and fixed:
 [spread-misses-uuids](../bugs/spread-misses-uuids.md) and [spread-called-even](../bugs/spread-called-even.md).
+
+## SPIFFE IDs and budgets, at 1162a21f
+
+Every certificate came from `openssl`, with an empty subject and an intermediate authority. Members, a relay, nodes and gateways served through a renewal of all certificates, a failover
+and a `restore`, which kept two revocations. Seven near misses of an admin's ID got no admin's rights. `cert show` names no signer if the authority has no common name.
+
+A repair of ranges of 200 kB into one node had a budget of 2 MB/s. Through five failovers in 63 s it got 1.4 MB/s, and at most 1.8 MB/s between two readings. Bytes in flight were not checked.
