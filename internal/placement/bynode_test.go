@@ -179,3 +179,19 @@ func TestEachRuleOfNewsByNodeIsMissedWhenTakenOut(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRuleOfANodesListIsMissedWhenTakenOut(t *testing.T) {
+	for says, m := range map[string]mutant.Mutant{
+		"the first list":     {File: "unheard.go", Old: "len(list) > 0", New: "false"},
+		"after a cut":        {File: "unheard.go", Old: " || p.node.HasOwnDownTime(r)", New: ""},
+		"the end of the cut": {File: "unheard.go", Old: " || p.node.Marks(r).HadOwnDownTime"},
+		"does not begin":     {File: "digest.go", Old: "p.unheard.isDue = true", New: ""},
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			m.File = "nodekit/reporter/" + m.File
+			m.Says = says
+			m.CaughtBy(t, "./nodekit/reporter", "Unheard")
+		})
+	}
+}
