@@ -79,6 +79,8 @@ func TestEachMissingRuleOfGarbageCollectionIsCaught(t *testing.T) {
 		"a silent node needs no outcome": {
 			tests{"./internal/placement", "TestOutcomesAreKept"}, "internal/placement/clearance.go",
 			"!node.KeepsNoLists", "node.NeedsOutcomesFrom.Load() != 0", "are kept from"},
+		"slow checks are no work": {collector, "internal/store/collector/collector.go",
+			"queued = took - fastest", "queued = 0", "after a slow check"},
 		"every block is read": {blocks, "internal/store/mvcc/garbage.go",
 			"blocksWrittenIn(s.Since,", "blocksWrittenIn(0,", "reads too much"},
 	} {

@@ -31,6 +31,10 @@ const (
 	minRest = 2 * time.Millisecond
 	// maxRest keeps a timeout or a pause from being taken for work.
 	maxRest = time.Second
+	// A job also rests for queueFactor times as long as a read has waited in queues. The fastest
+	// read is forgotten over about fastestMemory reads.
+	queueFactor   = 8
+	fastestMemory = 256
 )
 
 // Replica is one of the node's replicas.
@@ -62,9 +66,32 @@ type Config struct {
 func Run(ctx context.Context, config Config) {
 	cleared := &clearedPoint{moved: make(chan struct{}, 1)}
 	var jobs sync.WaitGroup
-	jobs.Go(func() { (&lockSearch{Config: config, cleared: cleared}).run(ctx) })
-	jobs.Go(func() { (&removal{Config: config, cleared: cleared}).run(ctx) })
+	jobs.Go(func() { (&lockSearch{Config: config.yielding(), cleared: cleared}).run(ctx) })
+	jobs.Go(func() { (&removal{Config: config.yielding(), cleared: cleared}).run(ctx) })
 	jobs.Wait()
+}
+
+// yielding makes one job rest after a read whose quorum check was slow. For a range at rest that
+// check is nearly all the cost, and it is paid by the loops of many nodes. As in LEDBAT, only the
+// delay above the fastest recent check counts, since that is queueing and the rest is distance.
+func (c Config) yielding() Config {
+	read := c.Read
+	fastest := maxRest
+	c.Read = func(
+		ctx context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
+	) error {
+		askedAt := c.Now()
+		var queued time.Duration
+		err := read(ctx, route, func(data pebble.Reader, r mvcc.Range) error {
+			took := c.Now() - askedAt
+			fastest = min(took, fastest+fastest/fastestMemory+1)
+			queued = took - fastest
+			return use(data, r)
+		})
+		machine.Sleep(ctx, min(queued*queueFactor, maxRest))
+		return err
+	}
+	return c
 }
 
 // clearedPoint is the safe point at which versions may be removed. It is all that the jobs share.

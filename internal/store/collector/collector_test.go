@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -333,4 +334,37 @@ func TestLocksThatNameEachOtherHoldUpNoSearch(t *testing.T) {
 			t.Errorf("%s has the outcome %+v (%v)", key, got, err)
 		}
 	}
+}
+
+func TestAJobYieldsToQueuesButNotToDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var check time.Duration
+		job := Config{
+			Now: func() time.Duration { return time.Since(began) },
+			Read: func(_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
+			) error {
+				time.Sleep(check)
+				return use(nil, mvcc.Range{})
+			},
+		}.yielding()
+		restAfter := func(reads int, took time.Duration) (rest time.Duration) {
+			check = took
+			for range reads {
+				askedAt := time.Now()
+				_ = job.Read(t.Context(), nil, func(pebble.Reader, mvcc.Range) error { return nil })
+				rest = time.Since(askedAt) - took
+			}
+			return rest
+		}
+		if rest := restAfter(3, 5*time.Millisecond); rest != 0 {
+			t.Errorf("it rests for %v after a check of the usual length", rest)
+		}
+		if rest := restAfter(1, 30*time.Millisecond); rest < 100*time.Millisecond {
+			t.Errorf("it rests for only %v after a slow check", rest)
+		}
+		if rest := restAfter(4*fastestMemory, 30*time.Millisecond); rest != 0 {
+			t.Errorf("it still rests for %v, though its peers have long been that far", rest)
+		}
+	})
 }
