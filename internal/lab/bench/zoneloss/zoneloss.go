@@ -162,6 +162,15 @@ func (s *scene) prepare(ctx context.Context) (lost []*cluster.Node, _ error) {
 	if err := c.Start(ctx); err != nil {
 		return nil, err
 	}
+	if near := s.Topology.LeaderZones; near != "" {
+		rule := []string{
+			"rule", "set", "default", "--zones", "east=2,west=2,far=1",
+			"--leader-zones", near, "--yes",
+		}
+		if err := s.insist(ctx, rule, []string{"resume"}); err != nil {
+			return nil, err
+		}
+	}
 	var leader *cluster.Node
 	err := cluster.Await(ctx, func() error {
 		status, err := s.operate(ctx, "status")
@@ -206,12 +215,17 @@ func (s *scene) found(ctx context.Context) error {
 		{"gc", "set", "--lifetime", "1m", "--yes"},
 	}
 	if near := s.Topology.LeaderZones; near != "" {
+		// The rule for five replicas needs its nodes, and until then the planner would remove two.
 		commands = append(commands, []string{"member", "prefer", "--zones", near},
-			[]string{"rule", "set", "default", "--zones", "east=2,west=2,far=1", "--yes"})
+			[]string{"pause"})
 		for _, store := range c.Stores {
 			store.SetFlag("--layout", store.Flag("--layout")+"/5")
 		}
 	}
+	return s.insist(ctx, commands...)
+}
+
+func (s *scene) insist(ctx context.Context, commands ...[]string) error {
 	for _, command := range commands {
 		err := cluster.Await(ctx, func() error {
 			_, err := s.operate(ctx, command...)
