@@ -2,6 +2,7 @@ package zoneloss
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -28,6 +29,9 @@ type bank struct {
 	ranges    int
 	working   errgroup.Group
 	isClosing atomic.Bool
+	// A transfer is due at beganAt, and after each gap.
+	beganAt time.Time
+	gap     time.Duration
 
 	mu sync.Mutex
 	// balances is what the confirmed transfers have left, by the account's key.
@@ -58,15 +62,38 @@ func (b *bank) close() {
 
 // start begins transfers at an even rate, however long earlier ones take.
 func (b *bank) start(ctx context.Context, perSecond float64) {
-	gap := time.Duration(float64(time.Second) / perSecond)
+	b.beganAt = time.Now()
+	b.gap = time.Duration(float64(time.Second) / perSecond)
 	b.working.Go(func() error {
-		for next := time.Now(); !b.isClosing.Load() && ctx.Err() == nil; next = next.Add(gap) {
+		for next := b.beganAt; !b.isClosing.Load() && ctx.Err() == nil; next = next.Add(b.gap) {
 			due := next
 			machine.Sleep(ctx, time.Until(due))
 			b.working.Go(func() error { return b.transfer(ctx, due) })
 		}
 		return nil
 	})
+}
+
+// awaitCalm returns the beginning of the first period whose transfers have all taken under a
+// second. A new cluster is healthy well before it has got over its first reports and elections.
+func (b *bank) awaitCalm(ctx context.Context) (since time.Time, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		since = time.Now()
+		if !machine.Sleep(ctx, calm+time.Second) {
+			return since, errors.New("transfers are slow with no fault: lower --rate, or add cores")
+		}
+		due := int(since.Add(calm).Sub(b.beganAt) / b.gap)
+		b.mu.Lock()
+		// Some would be missing if they were still under way.
+		hasEnded := b.phase(time.Time{}, since.Add(calm)).Transfers >= due
+		isCalm := hasEnded && b.phase(since, time.Now()).Slow == 0
+		b.mu.Unlock()
+		if isCalm {
+			return since, nil
+		}
+	}
 }
 
 func (b *bank) transfer(ctx context.Context, due time.Time) error {

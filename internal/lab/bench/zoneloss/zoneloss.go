@@ -29,11 +29,10 @@ const (
 )
 
 const (
-	// patience bounds the cluster's start.
+	// patience bounds the cluster's start, and then the wait for calm.
 	patience = 2 * time.Minute
-	// warmUp lets the gateway connect to every node, and calm is measured after it.
-	warmUp = 2 * time.Second
-	calm   = 3 * time.Second
+	// calm is measured before the fault.
+	calm = 3 * time.Second
 )
 
 // Config describes a run, on a cluster of its own under TLS.
@@ -118,8 +117,10 @@ func (s *scene) play(ctx context.Context) (Report, error) {
 	}
 	defer b.close()
 	b.start(ctx, s.Rate)
-	calmAt := time.Now().Add(warmUp)
-	machine.Sleep(ctx, warmUp+calm)
+	calmAt, err := b.awaitCalm(ctx)
+	if err != nil {
+		return Report{}, err
+	}
 
 	survivors := cluster.Except(s.cluster.Stores, lost...)
 	usedBefore := rig.CPUSeconds(survivors...)
