@@ -75,8 +75,6 @@ type pass struct {
 	// wasPresumedDead says that the peer has taken this node for dead. Otherwise this node's view
 	// of the peer has changed.
 	wasPresumedDead bool
-	// pinsAhead says that the peer has become a suspect, and the pass only asks for pins.
-	pinsAhead bool
 }
 
 // passQueue holds each pass once, beside the one that is under way.

@@ -52,8 +52,6 @@ type pairing struct {
 	outlook peerOutlook
 	sent    followlist.Sent
 	heard   heardFollowing
-	// isPinned says that pins were asked for since the peer began to fail.
-	isPinned bool
 }
 
 func newPairing() *pairing {

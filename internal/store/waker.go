@@ -5,8 +5,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/followlist"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
@@ -45,23 +43,7 @@ func newWaker(n *node) waker {
 	return waker{n: n, toWake: map[*replica]bool{}, wakePacer: newWakePacer()}
 }
 
-// pinAhead pins the routes that are shared with a peer, as soon as that is a suspect.
-func (w *waker) pinAhead() {
-	n := w.n
-	if !n.peersMayLie || n.notaries.IsLate() || n.formatLevel() < pdext.PinsLevel {
-		return
-	}
-	for node, p := range n.resting.pairings {
-		isFailing := !n.peers.mayLead(&metapb.Peer{StoreId: node})
-		if isFailing && !p.isPinned {
-			w.passes.add(pass{peer: node, pinsAhead: true})
-		}
-		p.isPinned = isFailing
-	}
-}
-
 func (w *waker) tick() {
-	w.pinAhead()
 	w.runPasses()
 	w.wakeScheduled()
 	w.offerToLists()
@@ -119,12 +101,6 @@ func (w *waker) runPasses() {
 			return
 		case !w.n.hasReplica(r):
 			// It has been removed since the pass began.
-		case p.pinsAhead:
-			epoch := r.Region.RegionEpoch
-			w.n.pinned.Foresee(pdext.RouteVersion{
-				ID:    rangemap.RangeID(r.id()),
-				Epoch: rangemap.Epoch{Version: epoch.Version, ConfVer: epoch.ConfVer},
-			})
 		case !p.wasPresumedDead:
 			w.reviewQuiescence(r)
 		case w.mayHaveBeenLeftBy(r, p.peer, since):

@@ -36,8 +36,6 @@ type Routes struct {
 	wanted       map[pdext.RouteVersion]bool
 	answered     chan struct{}
 	renewalsLeft int
-	// foreseen fill the room that the wanted ones leave in each call.
-	foreseen []pdext.RouteVersion
 }
 
 // New returns routes of which none is pinned.
@@ -82,26 +80,11 @@ func (r *Routes) want(routes []pdext.RouteVersion) (answered <-chan struct{}) {
 			r.wanted[route] = true
 		}
 	}
-	r.callSoon()
-	return r.answered
-}
-
-// Foresee has a route pinned before any gateway asks about it.
-func (r *Routes) Foresee(route pdext.RouteVersion) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.pinned[route] && len(r.foreseen) < maxPins {
-		r.foreseen = append(r.foreseen, route)
-		r.renewalsLeft = idleRenewals
-		r.callSoon()
-	}
-}
-
-func (r *Routes) callSoon() {
 	select {
 	case r.callDue <- struct{}{}:
 	default: // A call is due already.
 	}
+	return r.answered
 }
 
 // Serve makes one call at a time until ctx ends, with a pause after each. call returns false if it
@@ -136,12 +119,6 @@ func (r *Routes) beginCall() (routes []pdext.RouteVersion, answered chan struct{
 	defer r.mu.Unlock()
 	routes = slices.Collect(maps.Keys(r.wanted))
 	clear(r.wanted)
-	room := min(pdext.MaxRoutesToPin-len(routes), len(r.foreseen))
-	routes = append(routes, r.foreseen[:room]...)
-	r.foreseen = r.foreseen[room:]
-	if len(r.foreseen) > 0 {
-		r.callSoon()
-	}
 	answered = r.answered
 	r.answered = make(chan struct{})
 	r.renewalsLeft--
