@@ -21,13 +21,11 @@ const (
 	listVoteLevel = 3
 
 	// A plain replica is not woken in turn for headStartTicks after it was scheduled, or after its
-	// last vote. Nor is it while long lists are of use, since those have yet to reach it, unless it
+	// last vote. Nor is it while lists work off a backlog, and so have yet to reach it, unless it
 	// has waited for maxHeldTicks. The head start covers one repetition, and the second by which
 	// nodes differ in noticing a death. A client's demand wakes it at any time.
 	headStartTicks = electionTicks
-	maxHeldTicks   = downTicks
-	// longList is more than the planner's transfers put into one list.
-	longList = 32
+	maxHeldTicks   = 2 * stallTicks
 )
 
 // elector is a node's part in elections in lists.
@@ -35,7 +33,7 @@ type elector struct {
 	n *node
 	// lists are this turn's, by the node that they are for.
 	lists map[uint64][]byte
-	// busyUntil is listAgainTicks after a long list was last of use.
+	// busyUntil is listAgainTicks after a list last reached a replica of a backlog.
 	busyUntil tick
 }
 
@@ -67,9 +65,10 @@ func (e *elector) holdsBack(r *replica) bool {
 	return r.inLists.heldSince != 0 && mayWait && e.isOn() && e.isPlain(r)
 }
 
-// noteUse takes the number of replicas that a list has spared from being woken.
-func (e *elector) noteUse(replicas int) {
-	if replicas >= longList {
+// noteReached takes a replica for which a list has been of use. One that has hardly waited, as in a
+// transfer, shows no backlog.
+func (e *elector) noteReached(r *replica) {
+	if since := r.inLists.heldSince; since != 0 && e.n.now-since >= listAgainTicks/2 {
 		e.busyUntil = e.n.now + listAgainTicks
 	}
 }
@@ -156,7 +155,6 @@ func (e *elector) take(from uint64, m wire.Message) {
 	if !e.isOn() || n.needsStamps(m) {
 		return
 	}
-	heeded := 0
 	for l := range listvote.Lines(m.Body) {
 		r := n.replicas[l.Range]
 		if r == nil || !e.isPlain(r) || l.Term >= maxLogPosition {
@@ -165,12 +163,11 @@ func (e *elector) take(from uint64, m wire.Message) {
 		view := e.view(r)
 		outcome := view.Take(from, l)
 		if outcome != listvote.Ignored {
+			e.noteReached(r)
 			e.store(r, view.Standing)
 			e.conclude(r, outcome, r.PeerOn(from))
-			heeded++
 		}
 	}
-	e.noteUse(heeded)
 }
 
 // store adds a new standing to the turn's batch. As for Raft, only a term or a vote is a promise.

@@ -34,7 +34,7 @@ func TestANodeIsLostAndReturnsWithoutWakingARange(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	const ranges = 3 * maxListedPerTick // The seeded runtime has no room for a map of 900 pointers.
+	const ranges = 800 // The seeded runtime has no room for a map of 900 pointers.
 	c := newClusterForPartitions(t, 3, ranges)
 	c.hostOf(1).side.Store(1)
 	c.awaitRoutes("others lead", func(r route) bool { return r.leader != 1 })
@@ -186,6 +186,30 @@ func TestALateAnswerToAListEndsNoDoubtOfALeader(t *testing.T) {
 	})
 }
 
+func TestABacklogOfListsHoldsWakingBackForAWhile(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	newCluster(t, 3, 4).hostOf(2).inspect(func(n *node) {
+		reached := n.replicaAt(testKey(0))
+		waiting := n.replicaAt(testKey(3))
+		isHeldAfter := func(waited tick) bool {
+			n.waking.scheduleWake(reached)
+			reached.inLists.heldSince = n.now - waited
+			waiting.inLists.heldSince = n.now - waited
+			hear(n, reached, 1, listvote.Leading, reached.Term)
+			return n.elector.holdsBack(waiting)
+		}
+		n.now += 2 * maxHeldTicks
+		if !isHeldAfter(2 * headStartTicks) {
+			t.Error("a replica is woken while lists are on their way to it")
+		}
+		if isHeldAfter(maxHeldTicks) {
+			t.Error("a peer's lists can hold a replica back for ever")
+		}
+	})
+}
+
 func TestEachRuleOfTheElectorIsMissedWhenRemoved(t *testing.T) {
 	const (
 		lost  = "TestANodeIsLostAndReturns"
@@ -193,6 +217,8 @@ func TestEachRuleOfTheElectorIsMissedWhenRemoved(t *testing.T) {
 		waits = "TestAVoteInAListWaits"
 	)
 	for _, m := range []struct{ by, says, file, old, new string }{
+		{"TestABacklogOfLists", "while lists", "elector.go", "now < e.busyUntil", "false"},
+		{"TestABacklogOfLists", "for ever", "elector.go", " && waited < maxHeldTicks", ""},
 		{lost, "were woken", "waking.go", "n.elector.holdsBack(r) || ", ""},
 		{lost, "has stopped", "waker.go",
 			"case keepsMajority:\n		w.scheduleTurn(r)",

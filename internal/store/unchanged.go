@@ -123,20 +123,18 @@ func (u *unchangedLists) answer(from uint64, m wire.Message) {
 func (u *unchangedLists) noteAnswer(from uint64, m wire.Message) {
 	n := u.n
 	listID := u.asked.SerialOf(m.Index)
-	answered := 0
 	for r := range u.alikeIn(from, m) {
 		check := r.unchanged
 		if check == nil || listID < check.id {
 			continue // It answers a question from before r was last scheduled.
 		}
+		n.elector.noteReached(r)
 		check.agree(r, r.PeerOn(from).Id)
 		hasAnswered := func(p *metapb.Peer) bool { return check.counts(p) || !n.peers.alive(p) }
 		if !r.leads() || (r.All(hasAnswered) && r.Majority(check.counts)) {
 			u.endCheck(r)
 		}
-		answered++
 	}
-	n.elector.noteUse(answered)
 }
 
 // endCheck leaves r as waking and quiescing again would have, but for the new entry.

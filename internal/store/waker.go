@@ -13,13 +13,8 @@ import (
 // Each is first offered to the lists, which can elect its leader (elector.go) or find its range
 // unchanged (unchanged.go). If they do not let it rest again, it is woken in its turn (waking.go).
 
-const (
-	// maxListedPerTick bounds the replicas that begin an exchange of lists in one tick. Each costs
-	// its range's nodes some tens of microseconds in later turns.
-	maxListedPerTick = 256
-	// listAgainTicks is how often a replica is offered again, since a peer may not have been ready.
-	listAgainTicks = ticksPerSecond
-)
+// listAgainTicks is how often a replica is offered again, since a peer may not have been ready.
+const listAgainTicks = ticksPerSecond
 
 // waker holds the quiesced replicas that wait to be woken.
 type waker struct {
@@ -163,14 +158,17 @@ func (w *waker) wakeFollowersOf(leader uint64) {
 	}
 }
 
-// offerToLists lets some of the replicas that wait begin an exchange of lists.
+// offerToLists lets some of the replicas that wait begin an exchange of lists. Each exchange costs
+// its nodes and the coordinator more in later turns, so their number follows the window, from 64 to
+// 128 in a tick. At 256, payments on busy cores took twice as long (journal/elections-in-lists.md).
 func (w *waker) offerToLists() {
 	n := w.n
 	if n.notaries.MustAbstain() {
 		return
 	}
+	room := max(w.window/4, firstWakeWindow)
 	listed := 0
-	for work := n.beginStint(); listed < maxListedPerTick && work.goesOn(); {
+	for work := n.beginStint(); listed < room && work.goesOn(); {
 		r := w.nextOffer()
 		if r == nil {
 			break
