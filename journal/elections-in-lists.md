@@ -27,3 +27,51 @@ A split or merge is only an entry there, and the model has no pre-vote or handov
 **It found a stale read that had nothing to do with lists:** [forgotten-commit](bugs/forgotten-commit.md).
 
 **A wrong guess.** We expected a list to be unsafe in a joint consensus if it counted only the old voters. That held. Counting only the new ones fails.
+
+## The simulator
+
+The usual storm keeps ranges awake, and two of its seeds in five stay at format level 1. So `TestSimulatorWithRestingRanges` writes seldom, takes away resting leaders,
+and deals writes and faults at the moment of a vote. It passed 1,000 fresh seeds from 700,001, of which 716 won an election in a list. Only 50 had a returning node
+learn a term from a list, so that part rests more on the model and on `TestANodeIsLostAndReturnsWithoutWakingARange`. Its two mutants took 98 and 180 seeds.
+
+## What each part gained
+
+These runs have 12 storage nodes with a quarter of a core each, TLS, and no delay between zones. The members and the gateway share a fourth core. A zone is cut off for 15 s,
+amid 30 transfers a second. Each cell is one run's longest transfer, in seconds, and every checked balance was right. Eight scenes ran at once on 32 cores.
+The lists went at 256 ranges a tick, unless a row says otherwise.
+
+| replicas on a node | build | loss | return |
+|---|---|---|---|
+| 24,000 | 0.2.0 | 2.4 | 5.2 |
+| | all parts | 1.4 | 0.9 |
+| | with pins ahead | 2.0 | 1.7 |
+| | at 96 ranges a tick | 2.6 | 0.7 |
+| 48,000 | all parts | 2.4 | 2.8 |
+| | with pins ahead | 2.9 | 2.8 |
+| | with a collector that does not yield | 2.2 | 1.6 |
+| | at 96 ranges a tick | 1.5 | 1.1 |
+
+The round that left out one part at a time met a host that withheld its cores, so it shows an overload. It has 48,000 replicas on a node.
+
+| build | loss: median | loss: longest | return: longest |
+|---|---|---|---|
+| 0.2.0 | 35 | 56 | 46 |
+| all parts | 0.5 | 3.7 | 28 |
+| without elections in lists | 2.6 | 38 | 36 |
+| with a collector that does not yield | 8.5 | 46 | 46 |
+| without stints | 1.3 | 4.3 | 31 |
+| with whole lists in place of changes | 0.9 | 3.8 | 26 |
+| with a return that stops healthy ranges | 0.7 | 4.2 | 36 |
+| with pins ahead | 5.4 | 36 | 41 |
+
+So the lists matter most, and the gains of the three smaller parts are within the noise of single runs. **Under overload a return still collapses.** We suppose that late
+calls bring probes, and those more load, but did not trace it. [Health by node](zone-as-news.md) was in every build but 0.2.0. Before it and the stints,
+lists alone gave 30 s on a crowded machine, where 0.2.0 gave 16 s for the loss and 29 s for the return on a less crowded one.
+
+- **Pins ahead lost.** With a frozen zone too they gave 1.9 s against 1.3 s at 24,000 replicas, and the same at 48,000. They ask the coordinator about every route
+  just when it has least time, and a pin no longer waits for its locks. The commits are "store: pin the routes beside a suspect ahead of requests" and "store: take no pins ahead".
+- **The collector yields.** With no fault the storage nodes used two of their three cores, and we took that for garbage collection's quorum checks of resting ranges.
+  It now rests for eight times the delay that such a check has met in queues. That decided the overloaded round, and showed no gain in the other.
+  The nodes' processor time before the fault hardly fell, so the guess is at best a part. How much longer a search now takes on a busy cluster was not measured.
+- **The pace follows the window of [waking](waking-in-turn.md),** from 64 to 128 ranges a tick. A node of 24,000 replicas therefore needs about 20 s to find them all unchanged after a restart.
+- **A list first counted as useful only if it had 32 lines.** Among hundreds of peers none has, so waking would have begun beside the lists. That was found by reading.

@@ -15,7 +15,8 @@ fall within one write, and the hypervisor must not tell of it.
 in the quorum check does not help, since the follower that answers need not be the one that has the write.
 
 **Cost.** A read that meets a write in its range waits for the rest of that write, where it took one quorum check. A range that has a write which it cannot commit
-serves no reads. Neither was timed.
+serves no reads. With 256 tellers on 48 ranges and saturated cores, three runs made 187 to 234 transfers a second, against 217 to 297 without the wait. On a noisy host,
+uneven loads and one hot account showed no difference.
 
 **Tests.** `TestALeaderThatMayHaveForgottenACommitServesNoOldValue` stages the restored leader as one that has not heard the acknowledgements, and failed before.
 `lists/old-read-point` is the model's line.
