@@ -19,6 +19,9 @@ import (
 const (
 	// listVoteLevel is the format level from which nodes elect in lists.
 	listVoteLevel = 3
+	// maxLinesPerRange is for each range that is shared with a list's sender. A false list could
+	// otherwise have one turn store 200,000 terms.
+	maxLinesPerRange = 4
 
 	// A plain replica is not woken in turn for headStartTicks after it was scheduled, or after its
 	// last vote. Nor is it while lists work off a backlog, and so have yet to reach it, unless it
@@ -155,7 +158,12 @@ func (e *elector) take(from uint64, m wire.Message) {
 	if !e.isOn() || n.needsStamps(m) {
 		return
 	}
+	room := maxLinesPerRange * n.peers.shared[from]
 	for l := range listvote.Lines(m.Body) {
+		room--
+		if room < 0 {
+			return
+		}
 		r := n.replicas[l.Range]
 		if r == nil || !e.isPlain(r) || l.Term >= maxLogPosition {
 			continue

@@ -168,6 +168,16 @@ func TestOnlyAPlainReplicaVotesInAList(t *testing.T) {
 		if r.Vote != third.Id {
 			t.Error("a plain replica does not vote")
 		}
+
+		flood := wire.Message{IsCountersigned: true}
+		for range 100 {
+			request.Term++
+			flood.Body = request.Append(flood.Body)
+		}
+		n.elector.take(3, flood)
+		if r.Term == request.Term {
+			t.Error("it heeds a list of any length")
+		}
 	})
 }
 
@@ -241,6 +251,7 @@ func TestEachRuleOfTheElectorIsMissedWhenRemoved(t *testing.T) {
 		{plain, "is sealed", "elector.go", "!e.n.mustAbstain(r)", "true"},
 		{plain, "the old guard", "elector.go", "r.recovery == nil", "true"},
 		{plain, "without notaries", "elector.go", " || n.needsStamps(m)", ""},
+		{plain, "any length", "elector.go", "room < 0", "false"},
 		{plain, "may overflow", "elector.go", " || l.Term >= maxLogPosition", ""},
 		{"TestALateAnswerToAList", "not serve", "elector.go", "if !r.serves() {", "if false {"},
 	} {
