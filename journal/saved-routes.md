@@ -36,6 +36,30 @@ The second row includes the wait for the killed process to exit, and is of one c
 By themselves, in one process with 4 million routes on 4 shared cores: reading the file takes 0.4 s, building the map 3.9 s more, of which 3.4 s are on one core, and writing a file 2.4 s.
 Continuing the file saves that last part at every start. The build is what an empty member still waits for. A gateway spends about as long on rebuilding and hashing 12,000 pages, on one core, as on loading its file.
 
+### Later runs
+
+These had the same command. The VM ran three side by side, on a noisy host. The others had 12 cores of a crowded machine.
+
+| change | figure, s | before | after |
+|---|---|---|---|
+| A built map's three indexes are filled side by side | An empty member has all routes, on the VM | 7.3 | 6.2, 6.8, 8.2 |
+| A gateway rebuilds its changed pages on four cores | Its start after 24,100 moves, both ways in turn in one cluster | 0.54, 0.55, 0.79 | 0.41, 0.46, 0.47 |
+
+By the profile, the first change leaves 1.3 s of the 3.0 that were on one core. Its gain in whole runs is within their noise, and **the target of 6 s is still missed.** The copy and the load still follow each other.
+
+On the VM, three starts after the moves took 1.2, 1.3 and 3.8 s. A traced slow start had waited 1.2 s for the answer to its first poll. A server that nobody polls keeps no edition, and must first copy all 120 MB,
+and the event kept only one follower polled. That probably explains the slow starts above too. The event now keeps ten gateways, as any fleet would. The first gateway at an idle server still waits.
+
+The new gateway's wait after a failover is the benchmark's: it asks only once the killed process is gone. That took 0.38, 0.44 and 0.48 s, and the route came 0.16, 0.02 and 0.03 s later. The load's longest lookups took 0.22, 0.40 and 0.26 s.
+
+| a cold start with 10 million ranges | routes, after the members have settled on a leader, s |
+|---|---|
+| 15 s of load after the first reports | 0.13 |
+| 1 s of load after them | 17 |
+
+So the guess above fits: there is no preview from a flood until the file has been rewritten, at any size. A preview of unsorted changes would have to read 750 MB first. Sorted runs in the file's tail would mend that,
+at twice the writing and a search in each run. They were not built.
+
 ## A member's file
 
 ### Options
