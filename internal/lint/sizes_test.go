@@ -22,7 +22,7 @@ const namedDurations = "named durations"
 // sizes has the number of methods of each central type, and the number of named durations in the
 // product. Lower a figure when the code shrinks, and never raise one.
 var sizes = map[string]int{
-	"internal/consensus/leadership.Node": 343,
+	"internal/consensus/leadership.Node": 260,
 	"internal/store.node":                260,
 	"internal/placement/planner.Planner": 277,
 	"internal/placement.Leader":          175,

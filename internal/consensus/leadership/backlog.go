@@ -13,15 +13,15 @@ import "time"
 const backlogPatience = 400 * time.Millisecond
 
 // ObserveBacklog says whether handshakes or lookups have lately had to wait at this member.
-func (n *Node) ObserveBacklog(hasBacklog bool) { n.hasBacklog = hasBacklog }
+func (n *Node) ObserveBacklog(hasBacklog bool) { n.health.hasBacklog = hasBacklog }
 
 // leastPatience is how late the leader may be, whatever the other rules say.
-func (n *Node) leastPatience() time.Duration {
-	p := n.peer(n.election.leader)
-	if n.isCongested(p) && p.last.LeaderMillis != 0 && n.needsCongestedVoters() {
+func (h *health) leastPatience(leader ID) time.Duration {
+	p := h.peers.find(leader)
+	if h.isCongested(p) && p.last.LeaderMillis != 0 && h.needsCongestedVoters() {
 		return congestedPatience
 	}
-	if p != nil && p.last.HasBacklog && n.state.Era.IsOpen {
+	if p != nil && p.last.HasBacklog && h.state.Era.IsOpen {
 		return backlogPatience
 	}
 	return 0

@@ -57,7 +57,7 @@ func (n *Node) isVoid(b ballot) bool {
 		isAwaited = status.RaftState == raft.StatePreCandidate &&
 			b.vote.GetTerm() == status.GetTerm()+1
 	}
-	return !isAwaited || !n.hasContactSince(b.from, b.at) ||
+	return !isAwaited || !n.contacts.hasContactSince(b.from, b.at) ||
 		!slices.Contains(n.state.Members.voterIDs(), lease.VoterID(b.vote.GetFrom()))
 }
 
@@ -73,11 +73,13 @@ func (n *Node) countBallots() {
 		voters = append(voters, b.from)
 	}
 	var makesUpTo time.Duration
-	counts := func(p *peer) bool { return n.hasContactSince(p, max(n.knows.asOf, makesUpTo)) }
-	if !n.isMajorityWith(voters, counts) {
+	counts := func(p *peer) bool {
+		return n.contacts.hasContactSince(p, max(n.knows.asOf, makesUpTo))
+	}
+	if !n.peers.isMajorityWith(voters, counts) {
 		makesUpTo = n.electionMakesUpTo(voters)
 	}
-	if !n.isMajorityWith(voters, counts) {
+	if !n.peers.isMajorityWith(voters, counts) {
 		n.floorAsLastResort(voters)
 		return
 	}
@@ -99,9 +101,10 @@ func (n *Node) electionMakesUpTo(voters []*peer) time.Duration {
 	if n.raft.BasicStatus().RaftState == raft.StatePreCandidate {
 		askedAt = n.Now
 	}
-	isNew := func(p *peer) bool { return !n.hasContactSince(p, askedAt) }
+	isNew := func(p *peer) bool { return !n.contacts.hasContactSince(p, askedAt) }
 	// A change of members that is in the log may be in force, and have given others a vote.
-	isUnanimous := len(voters) == len(n.otherVoters()) && !slices.ContainsFunc(voters, isNew) &&
+	isUnanimous := len(voters) == len(n.peers.otherVoters()) &&
+		!slices.ContainsFunc(voters, isNew) &&
 		slices.Equal(n.log.lastState().Members, n.state.Members)
 	switch {
 	case isUnanimous:
@@ -120,11 +123,12 @@ func (n *Node) floorMillis(voters []*peer) int64 {
 	var kept []int64
 	for _, p := range voters {
 		if p.last.KeptMillis != 0 {
-			kept = append(kept, p.last.KeptMillis+p.last.SleptMillis+n.silence(p).Milliseconds())
+			ageMillis := n.peers.silence(p).Milliseconds()
+			kept = append(kept, p.last.KeptMillis+p.last.SleptMillis+ageMillis)
 		}
 	}
 	var millis int64
-	if needed := min(len(kept), n.majority()-1); needed > 0 {
+	if needed := min(len(kept), n.peers.majority()-1); needed > 0 {
 		slices.Sort(kept)
 		millis = kept[needed-1]
 	}
@@ -137,7 +141,7 @@ func (n *Node) floorMillis(voters []*peer) int64 {
 // floorAsLastResort is for a leader or a candidate that lacks a majority beyond doubt. If the
 // willing voters would make one, it waits a moment for the rest, and then stands in a floor's term.
 func (n *Node) floorAsLastResort(willing []*peer) {
-	if 1+len(willing) < n.majority() {
+	if 1+len(willing) < n.peers.majority() {
 		return
 	}
 	e := &n.election
@@ -146,16 +150,16 @@ func (n *Node) floorAsLastResort(willing []*peer) {
 	}
 	e.neededDoubtedAt = n.Now
 	millis := n.floorMillis(willing)
-	up := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool { return !n.up(p) })
+	up := slices.DeleteFunc(n.peers.otherVoters(), func(p *peer) bool { return !n.peers.up(p) })
 	wait := returnTogetherWait
 	switch {
 	case n.termIsFloor() && n.state.IndexTerm < uint64(n.state.ClockMillis):
 		wait = 0 // Another candidate has waited, and the next leader will take floors anyway.
-	case n.awaitsCongestedVoters():
+	case n.health.awaitsCongestedVoters(n.contacts.ran()):
 		wait = congestedPatience
-	case n.ceilingClock(millis) < millis:
+	case n.horizon.ceilingClock(millis) < millis:
 		wait = reserveWait
-	case len(up) > len(willing) || len(up) == len(n.otherVoters()):
+	case len(up) > len(willing) || len(up) == len(n.peers.otherVoters()):
 		wait = upWithin
 	}
 	if n.Now-e.needsDoubtedSince >= wait {

@@ -51,24 +51,28 @@ func (l *lateness) note(now, roundTrip time.Duration) {
 }
 
 // isCongested says that a peer keeps answering late, and so is probably there even if it is silent.
-func (n *Node) isCongested(p *peer) bool {
-	return n.silence(p) < congestedPatience && p.lateness.emptyAt-n.Now > mostLateness
+func (h *health) isCongested(p *peer) bool {
+	return h.peers.silence(p) < congestedPatience && p.lateness.emptyAt-h.Now > mostLateness
 }
 
 // needsCongestedVoters says that this member has a majority with those, and none without.
-func (n *Node) needsCongestedVoters() bool {
-	if !slices.ContainsFunc(n.peers, n.isCongested) {
+func (h *health) needsCongestedVoters() bool {
+	if !slices.ContainsFunc(h.peers.all, h.isCongested) {
 		return false // This runs for every message, so the usual case is kept cheap.
 	}
-	isPrompt := func(p *peer) bool { return n.up(p) && n.admitted(p) && !n.isCongested(p) }
-	isThere := func(p *peer) bool { return isPrompt(p) || (n.admitted(p) && n.isCongested(p)) }
-	voters := n.otherVoters()
-	return n.isMajorityWith(voters, isThere) && !n.isMajorityWith(voters, isPrompt)
+	isPrompt := func(p *peer) bool {
+		return h.peers.up(p) && h.peers.admitted(p) && !h.isCongested(p)
+	}
+	isThere := func(p *peer) bool {
+		return isPrompt(p) || (h.peers.admitted(p) && h.isCongested(p))
+	}
+	voters := h.peers.otherVoters()
+	return h.peers.isMajorityWith(voters, isThere) && !h.peers.isMajorityWith(voters, isPrompt)
 }
 
 // ridesOutCongestion says that a majority has lately followed this leader, however slowly.
 func (n *Node) ridesOutCongestion() bool {
-	return n.needsCongestedVoters() && n.Now-n.followedAt() < 2*congestedPatience
+	return n.health.needsCongestedVoters() && n.Now-n.followedAt() < 2*congestedPatience
 }
 
 // tickRaft sends the leader's heartbeats. Under congestion it leaves out the rest of Raft's tick,
@@ -85,12 +89,14 @@ func (n *Node) tickRaft() {
 // awaitsCongestedVoters says that every voter is there, but that some are slow. Once all of them
 // have answered, no floor is needed (doubt.go). But a prompt majority does not begin that wait for
 // a voter which has been too slow for a contact for as long already.
-func (n *Node) awaitsCongestedVoters() bool {
-	isAway := func(p *peer) bool { return !n.admitted(p) || (!n.up(p) && !n.isCongested(p)) }
-	isOverdue := func(p *peer) bool { return n.ran()-p.contact.renewedAt > congestedPatience }
-	voters := n.otherVoters()
-	if slices.ContainsFunc(voters, isOverdue) && !n.needsCongestedVoters() {
+func (h *health) awaitsCongestedVoters(ran time.Duration) bool {
+	isAway := func(p *peer) bool {
+		return !h.peers.admitted(p) || (!h.peers.up(p) && !h.isCongested(p))
+	}
+	isOverdue := func(p *peer) bool { return ran-p.contact.renewedAt > congestedPatience }
+	voters := h.peers.otherVoters()
+	if slices.ContainsFunc(voters, isOverdue) && !h.needsCongestedVoters() {
 		return false
 	}
-	return slices.ContainsFunc(voters, n.isCongested) && !slices.ContainsFunc(voters, isAway)
+	return slices.ContainsFunc(voters, h.isCongested) && !slices.ContainsFunc(voters, isAway)
 }

@@ -52,16 +52,32 @@ type contact struct {
 	ownNaps, peersNaps time.Duration
 }
 
+// contacts keeps this process's running time, and says with which peers it has been in contact
+// since when. It only reads what the member has learnt (doubt.go).
+type contacts struct {
+	*Time
+	peers *peerTable
+	knows *knowledge
+	// paused is the sum of this process's long pauses, and allNaps that of its naps, of which nap
+	// is the latest.
+	paused, allNaps time.Duration
+	nap             nap
+	sendings        sendings
+	// A peer last vouched for this member's clock at vouchedAt. unsureUntil is the last moment at
+	// which it may have been catching up (solitude.go).
+	vouchedAt, unsureUntil time.Duration
+}
+
 // nap is a pause that is too short to end a contact. It may still be one part of a rollback, after
 // which the clock was set forward only part of the way. The rest then shows as a shift.
 type nap struct{ length, endedAt time.Duration }
 
 // napped is zero once every contact from before the last nap has been measured again, or has ended.
-func (n *Node) napped() time.Duration {
-	if n.Now-n.nap.endedAt > maxGap {
+func (cs *contacts) napped() time.Duration {
+	if cs.Now-cs.nap.endedAt > maxGap {
 		return 0
 	}
-	return n.nap.length
+	return cs.nap.length
 }
 
 // sendings are the moments at which this process has lately sent messages, in order.
@@ -90,48 +106,50 @@ func (s sendings) excludes(moment time.Duration) bool {
 	return i > 0 && !found
 }
 
-func (n *Node) ran() time.Duration { return n.Now - n.paused }
+func (cs *contacts) ran() time.Duration { return cs.Now - cs.paused }
 
-func (n *Node) isInContact(p *peer) bool {
-	return p.contact.incarnation != 0 && n.ran()-p.contact.answeredAt <= maxGap
+func (cs *contacts) isInContact(p *peer) bool {
+	return p.contact.incarnation != 0 && cs.ran()-p.contact.answeredAt <= maxGap
 }
 
-// followContact takes a message that answers this process. It returns false if the message is too
+// follow takes a message that answers this process. It returns false if the message is too
 // late to belong to the contact, or to begin another, or if it answers a forgotten message.
-func (n *Node) followContact(p *peer, m Message) bool {
-	if n.sendings.excludes(m.Echo) {
+func (cs *contacts) follow(p *peer, m Message) bool {
+	if cs.sendings.excludes(m.Echo) {
 		return false
 	}
 	c := &p.contact
-	roundTrip := (n.Now - m.Echo - m.EchoAge).Abs()
-	offset := m.Sent - m.Paused - n.ran()
-	pauses := [2]time.Duration{n.paused, m.Paused}
-	ownNaps := max(n.napped(), n.allNaps-c.ownNaps)
+	roundTrip := (cs.Now - m.Echo - m.EchoAge).Abs()
+	offset := m.Sent - m.Paused - cs.ran()
+	pauses := [2]time.Duration{cs.paused, m.Paused}
+	ownNaps := max(cs.napped(), cs.allNaps-c.ownNaps)
 	peersNaps := max(m.Napped, m.AllNaps-c.peersNaps)
 	forgettable := max(ownNaps+offset+roundTrip-c.offset, peersNaps+c.offset-offset)
-	fits := n.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
+	fits := cs.isInContact(p) && m.Incarnation == c.incarnation && pauses == c.pauses &&
 		(offset-c.offset).Abs() < maxShift && forgettable <= maxForgettable
 	if fits {
-		n.vouchBy(c, m.Echo)
+		cs.vouchBy(c, m.Echo)
 	}
 	if roundTrip > maxRoundTrip {
 		return fits && roundTrip < maxShift
 	}
 	if fits {
-		drift := (n.ran() - c.renewedAt) / driftDivisor
+		drift := (cs.ran() - c.renewedAt) / driftDivisor
 		offset = min(max(offset, c.offset-drift), c.offset+drift)
-	} else if !n.hasJustRestarted(p, m.Header) {
-		c.since = n.Now
+	} else if !cs.hasJustRestarted(p, m.Header) {
+		c.since = cs.Now
 	}
-	answeredAt := max(c.answeredAt, n.ran()-m.EchoAge)
-	*c = contact{m.Incarnation, c.since, offset, n.ran(), answeredAt, pauses, n.allNaps, m.AllNaps}
+	answeredAt := max(c.answeredAt, cs.ran()-m.EchoAge)
+	*c = contact{
+		m.Incarnation, c.since, offset, cs.ran(), answeredAt, pauses, cs.allNaps, m.AllNaps,
+	}
 	return true
 }
 
 // hasJustRestarted says that a new process has a disk which the process of the contact wrote a
 // moment ago. It has forgotten only what the rules for restarts allow for, so the contact goes on.
-func (n *Node) hasJustRestarted(p *peer, h Header) bool {
+func (cs *contacts) hasJustRestarted(p *peer, h Header) bool {
 	c := &p.contact
-	age := n.ran() + c.offset - h.Inherits.Ran
-	return n.isInContact(p) && h.Inherits.Incarnation == c.incarnation && age.Abs() < maxGap
+	age := cs.ran() + c.offset - h.Inherits.Ran
+	return cs.isInContact(p) && h.Inherits.Incarnation == c.incarnation && age.Abs() < maxGap
 }

@@ -12,6 +12,13 @@ type contactEnd struct {
 	rate  float64
 }
 
+func newContactEnd(rate float64) *contactEnd {
+	e := &contactEnd{rate: rate}
+	e.peers = peerTable{Time: &e.Time, state: &e.state}
+	e.contacts = contacts{Time: &e.Time, peers: &e.peers, knows: &e.knows}
+	return e
+}
+
 func (e *contactEnd) pass(d time.Duration) {
 	e.advanceTime(Time{Now: e.Now + time.Duration(float64(d)*e.rate)})
 	e.nextTick = e.Now + tickEvery
@@ -26,18 +33,19 @@ func (e *contactEnd) run(d time.Duration) {
 // hears says whether a message continues the contact. All of its round trip is on the way here.
 func (e *contactEnd) hears(from *contactEnd, delay time.Duration) bool {
 	since := e.other.contact.since
-	h := Header{Incarnation: 1, Sent: from.Now - delay, Paused: from.paused, Napped: from.napped()}
-	h.AllNaps = from.allNaps
-	isOfContact := e.followContact(&e.other, Message{Header: h, Echo: e.Now - delay})
+	h := Header{Incarnation: 1, Sent: from.Now - delay, Paused: from.contacts.paused}
+	h.Napped = from.contacts.napped()
+	h.AllNaps = from.contacts.allNaps
+	isOfContact := e.contacts.follow(&e.other, Message{Header: h, Echo: e.Now - delay})
 	return isOfContact && e.other.contact.since == since
 }
 
 func contactOutlastsRollback(
 	rate float64, setForward, delayBefore, delayAfter time.Duration, furtherSteps ...time.Duration,
 ) bool {
-	witness := &contactEnd{rate: rate}
-	victim := &contactEnd{rate: 1}
-	snapshot := &contactEnd{rate: 1}
+	witness := newContactEnd(rate)
+	victim := newContactEnd(1)
+	snapshot := newContactEnd(1)
 	for _, e := range []*contactEnd{witness, victim, snapshot} {
 		e.run(time.Second)
 	}
@@ -82,15 +90,15 @@ func TestAClockThatIsSetForwardInTwoStepsHidesNoRollback(t *testing.T) {
 }
 
 func TestAnAnswerToAForgottenMessageBelongsToNoContact(t *testing.T) {
-	e := &contactEnd{rate: 1}
+	e := newContactEnd(1)
 	for range 2 * sendingsKept / pingEvery {
-		e.sendings = e.sendings.with(e.Now)
+		e.contacts.sendings = e.contacts.sendings.with(e.Now)
 		e.run(pingEvery)
 	}
 	sent := e.Now - 2*pingEvery
 	for echo, counts := range map[time.Duration]bool{sent: true, sent + 1: false, e.Now: false} {
 		m := Message{Header: Header{Incarnation: 1}, Echo: echo}
-		if e.followContact(&e.other, m) != counts {
+		if e.contacts.follow(&e.other, m) != counts {
 			t.Errorf("an echo from %v after a sending counts: %v", echo-sent, !counts)
 		}
 	}

@@ -27,7 +27,7 @@ const RollLease = 30 * time.Second
 
 // applyOwnHorizon follows a command of this leader's that has published or settled a roll.
 func (n *Node) applyOwnHorizon(before State) {
-	isSettled := n.horizon().IsSettled
+	isSettled := n.horizon.current().IsSettled
 	if !isSettled {
 		n.leading.publishedAt = n.Now
 	}
@@ -47,7 +47,7 @@ func (n *Node) inheritDeadline(m Message) {
 // rollEnd is the moment of steady time at which the roll runs out. The group's clock can bring it
 // forward, which covers a member whose monotonic clock has stood still, or was put back.
 func (n *Node) rollEnd() time.Duration {
-	h := n.horizon()
+	h := n.horizon.current()
 	if h == nil {
 		return math.MaxInt64
 	}
@@ -59,8 +59,8 @@ func (n *Node) rollEnd() time.Duration {
 func (n *Node) replaceableAt() time.Duration {
 	end := n.rollEnd()
 	// A restore needs no member, so hearing them all shows nothing if they may all have been off.
-	if end < n.Now+AllHeardLease && !n.isUnproven() {
-		return max(end, n.allHeardUntil(n.horizon().Voters))
+	if end < n.Now+AllHeardLease && !n.state.isUnproven() {
+		return max(end, n.peers.allHeardUntil(n.hardState.Voter, n.horizon.current().Voters))
 	}
 	return end
 }

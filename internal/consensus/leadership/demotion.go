@@ -28,22 +28,22 @@ const (
 	demoteHastilyAfter = time.Second
 )
 
-func (n *Node) canDemote() bool {
-	return len(n.state.Members.Voters()) == 3 && len(n.state.Members) <= 4
+func (s *State) canDemote() bool {
+	return len(s.Members.Voters()) == 3 && len(s.Members) <= 4
 }
 
 // shouldDemote says whether the group is better off without a voter that neither of the other two
 // hears, or whose disk hangs. Both must be able to write. Otherwise the demotion would wait in the
 // log until the silent member returned and committed it, and nothing could be committed after that.
 func (n *Node) shouldDemote(silent *peer) bool {
-	if !n.longAbsent(silent) || !n.canDemote() {
+	if !n.health.longAbsent(silent) || !n.state.canDemote() {
 		return false
 	}
 	return slices.ContainsFunc(n.successors(), func(p *peer) bool {
 		if !n.countsFollower(p) {
 			return false // Only with the third voter can the leader end that doubt without a floor.
 		}
-		bothWrite := n.diskFitness() != Sick && (p.last.Fitness != Sick || p.last.Leaving)
+		bothWrite := n.health.diskFitness() != Sick && (p.last.Fitness != Sick || p.last.Leaving)
 		return bothWrite && slices.Contains(p.last.Unheard, silent.ID())
 	})
 }
@@ -51,18 +51,18 @@ func (n *Node) shouldDemote(silent *peer) bool {
 // longAbsent says whether a peer has been silent, or unable to write, for long enough to be
 // demoted. Unlike silence, it counts this process's own pauses too, or a busy machine would put the
 // demotion off for as long as it is busy. After such a pause a peer still has upWithin to be heard.
-func (n *Node) longAbsent(p *peer) bool {
-	if n.up(p) {
+func (h *health) longAbsent(p *peer) bool {
+	if h.peers.up(p) {
 		// There is no haste, since a slow write may well end before a stopping member is back.
 		return p.diskHasFailed()
 	}
-	return n.Now > n.demotionDue(p)
+	return h.Now > h.demotionDue(p)
 }
 
-func (n *Node) demotionDue(p *peer) time.Duration {
-	lastChance := n.retiring || slices.ContainsFunc(n.peers, func(other *peer) bool {
-		m, _ := n.state.Members.Find(other.ID())
-		return n.up(other) && other.last.Leaving && m.Voter != 0 && !m.Learner
+func (h *health) demotionDue(p *peer) time.Duration {
+	lastChance := h.retiring || slices.ContainsFunc(h.peers.all, func(other *peer) bool {
+		m, _ := h.state.Members.Find(other.ID())
+		return h.peers.up(other) && other.last.Leaving && m.Voter != 0 && !m.Learner
 	})
 	silentSince := max(p.heardAt, p.metAt)
 	switch {
@@ -78,12 +78,12 @@ func (n *Node) demotionDue(p *peer) time.Duration {
 // election again. The process should go on for a moment while Status.Lingering is set.
 func (n *Node) Retire(t Time) {
 	n.advanceTime(t)
-	n.retiring = true
-	n.retiredAt = n.Now
+	n.health.retiring = true
+	n.health.retiredAt = n.Now
 	if n.leading != nil {
 		n.handOverIfSick()
 	}
-	for _, p := range n.otherVoters() {
+	for _, p := range n.peers.otherVoters() {
 		n.send(p, Message{WantsReply: true})
 	}
 	n.react()
@@ -93,19 +93,19 @@ func (n *Node) Retire(t Time) {
 // heard saying that it stops, or to help one of them demote the other. Any member also stays until
 // the leader has taken the timestamp lease from it.
 func (n *Node) lingers() bool {
-	if n.retiring && n.holdsApart() && n.leaderPeer() != nil {
+	if n.health.retiring && n.holdsApart() && n.leaderPeer() != nil {
 		return true
 	}
 	self, _ := n.state.Members.Find(n.id)
-	if !n.retiring || n.raft == nil || self.Learner || !n.canDemote() {
+	if !n.health.retiring || n.raft == nil || self.Learner || !n.state.canDemote() {
 		return false
 	}
-	others := n.otherVoters()
-	stays := func(p *peer) bool { return n.up(p) && n.admitted(p) && !p.last.Leaving }
+	others := n.peers.otherVoters()
+	stays := func(p *peer) bool { return n.peers.up(p) && n.peers.admitted(p) && !p.last.Leaving }
 	return slices.ContainsFunc(others, stays) && slices.ContainsFunc(others, func(p *peer) bool {
-		if n.up(p) {
-			return stays(p) && p.confirmed < n.retiredAt
+		if n.peers.up(p) {
+			return stays(p) && p.confirmed < n.health.retiredAt
 		}
-		return n.demotionDue(p) <= n.retiredAt+demoteHastilyAfter
+		return n.health.demotionDue(p) <= n.health.retiredAt+demoteHastilyAfter
 	})
 }

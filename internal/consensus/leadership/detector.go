@@ -180,22 +180,21 @@ func (d *detector) noteOverdue(leader *peer) {
 
 // noteFalseAlarm counts the network as noisy if the overdue leader has answered after all, within
 // noisySlack. It does so even if that leader has been replaced meanwhile.
-func (n *Node) noteFalseAlarm() {
-	d := &n.detector
-	overdue := n.peer(d.overdue)
+func (d *detector) noteFalseAlarm(now time.Duration, peers *peerTable) {
+	overdue := peers.find(d.overdue)
 	backWithin := noisySlack
 	if d.watchesHolder && overdue != nil {
 		backWithin = leaderPatience + overdue.minRoundTrip()
 	}
-	if overdue == nil || n.Now-d.overdueHeardAt > backWithin {
+	if overdue == nil || now-d.overdueHeardAt > backWithin {
 		d.overdue = 0
 	} else if overdue.confirmed > d.overdueSince {
 		d.overdue = 0
 		if !d.noisy() {
 			d.noise = 0
 		}
-		d.noise = max(d.noise, n.Now-d.overdueSince-d.overdueRoundTrip)
-		d.noisyUntil = min(max(d.noisyUntil, n.Now)+noiseMemory, n.Now+maxNoiseMemory)
+		d.noise = max(d.noise, now-d.overdueSince-d.overdueRoundTrip)
+		d.noisyUntil = min(max(d.noisyUntil, now)+noiseMemory, now+maxNoiseMemory)
 	}
 }
 
@@ -262,39 +261,38 @@ func (n *Node) tooSoonToElect(voter *peer) bool {
 	electionTime := roundTripsToElect * voter.lastRoundTrip()
 	// The leader's process may have been replaced by one that is heard but does not lead, so the
 	// time since its last heartbeat counts too.
-	silence := max(n.Now-n.election.heardLeader, n.silence(n.peer(n.election.leader)))
+	silence := max(n.Now-n.election.heardLeader, n.peers.silence(n.peers.find(n.election.leader)))
 	// A leader that cannot hear, or that lags, is never silent. It is judged by how late its
 	// answers are.
-	lateBy := max(n.detector.waited, n.detector.lag.excess, n.doubtedFor())
+	lateBy := max(n.detector.waited, n.detector.lag.excess, n.detector.doubt.lasted(n.Now))
 	return silence < min(electionTime, minLeaderTimeout) && lateBy < electionTime
 }
 
 // leaderIgnoresPolls says whether the polls are a reason to replace Raft's leader.
 func (n *Node) leaderIgnoresPolls() bool {
 	d := &n.detector
-	leader := n.peer(n.election.leader)
+	leader := n.peers.find(n.election.leader)
 	if !d.watchesHolder || leader == nil {
 		return leader != nil && d.verdict != answering
 	}
 	patience := max(leaderPatience, roundTripsToElect*leader.minRoundTrip())
 	// It is no hiccup if the leader's heartbeats arrive, or another member has given up on it.
-	isDeaf := n.silence(leader) < maxSlack
+	isDeaf := n.peers.silence(leader) < maxSlack
 	if isDeaf || n.election.earlyAt > d.doubt.since {
 		patience = patience * 2 / 3
 	}
 	patience += leader.minRoundTrip()
-	if max(n.doubtedFor(), d.lag.excess) < n.leastPatience() {
+	if max(d.doubt.lasted(n.Now), d.lag.excess) < n.health.leastPatience(n.election.leader) {
 		return false
 	}
-	return (d.verdict == lagging && n.holderPeer() == leader) || n.doubtedFor() > patience
+	return (d.verdict == lagging && n.holderPeer() == leader) || d.doubt.lasted(n.Now) > patience
 }
 
-func (n *Node) doubtedFor() time.Duration {
-	d := n.detector.doubt
+func (d doubt) lasted(now time.Duration) time.Duration {
 	if d.term == 0 {
 		return 0
 	}
-	return n.Now - d.since - d.paused
+	return now - d.since - d.paused
 }
 
 // suspectsGranter says that the member which grants timestamps is being replaced already.
@@ -308,8 +306,8 @@ func (n *Node) suspectsGranter() bool {
 // judgePolls reaches a verdict on the member that grants timestamps.
 func (n *Node) judgePolls() {
 	d := &n.detector
-	n.noteFalseAlarm()
-	leader := n.peer(n.election.leader)
+	n.detector.noteFalseAlarm(n.Now, &n.peers)
+	leader := n.peers.find(n.election.leader)
 	d.watchesHolder = n.state.Era.IsOpen
 	if !d.watchesHolder {
 		d.verdict = n.judge(leader, n.hardState.Term)
@@ -360,7 +358,7 @@ func (n *Node) judge(leader *peer, term uint64) verdict {
 		d.probedAt = n.Now
 		n.send(leader, Message{WantsReply: true})
 	}
-	if n.silence(leader) < d.slack() && d.waited < deafTimeout+leader.minRoundTrip() {
+	if n.peers.silence(leader) < d.slack() && d.waited < deafTimeout+leader.minRoundTrip() {
 		return answering
 	}
 	if d.failed(leader.minRoundTrip(), max(n.writes.lastTook, n.writes.stuckFor(n.Now))) {

@@ -25,13 +25,13 @@ import (
 const detourAfter = time.Second
 
 // isCutFrom says that nothing has come directly from a peer for a while.
-func (n *Node) isCutFrom(p *peer) bool { return n.Now-max(p.directAt, p.metAt) > detourAfter }
+func (t *peerTable) isCutFrom(p *peer) bool { return t.Now-max(p.directAt, p.metAt) > detourAfter }
 
 // isLinkedTo says that messages pass directly between this member and a peer, both ways.
-func (n *Node) isLinkedTo(p *peer) bool { return n.up(p) && !n.isCutFrom(p) && !p.last.IsCut }
+func (t *peerTable) isLinkedTo(p *peer) bool { return t.up(p) && !t.isCutFrom(p) && !p.last.IsCut }
 
-func (n *Node) hasVote(voter ID) bool {
-	return slices.ContainsFunc(n.state.Members, func(m Member) bool {
+func (t *peerTable) hasVote(voter ID) bool {
+	return slices.ContainsFunc(t.state.Members, func(m Member) bool {
 		return m.Voter == voter && !m.Learner
 	})
 }
@@ -39,12 +39,12 @@ func (n *Node) hasVote(voter ID) bool {
 // reachesFor lists the members to which this one would pass a peer's messages on.
 func (n *Node) reachesFor(from *peer) (names []ID) {
 	votes := func(p *peer) bool {
-		return p.last.DiskState == Verified && n.hasVote(p.last.Voter)
+		return p.last.DiskState == Verified && n.peers.hasVote(p.last.Voter)
 	}
 	hasLeader := n.leading != nil || n.Now-n.election.heardLeader <= detourAfter
-	isSettled := n.raft != nil && hasLeader && n.hasVote(n.hardState.Voter) && votes(from)
-	for _, to := range n.peers {
-		if to.Name != from.Name && !(isSettled && votes(to)) && n.isLinkedTo(to) {
+	isSettled := n.raft != nil && hasLeader && n.peers.hasVote(n.hardState.Voter) && votes(from)
+	for _, to := range n.peers.all {
+		if to.Name != from.Name && !(isSettled && votes(to)) && n.peers.isLinkedTo(to) {
 			names = append(names, to.ID())
 		}
 	}
@@ -61,8 +61,8 @@ func (n *Node) sendByDetour(to *peer, m Message) {
 	if !m.IsCut && !to.last.IsCut {
 		return
 	}
-	for _, via := range n.peers {
-		if n.isLinkedTo(via) && slices.Contains(via.last.Reaches, m.To) {
+	for _, via := range n.peers.all {
+		if n.peers.isLinkedTo(via) && slices.Contains(via.last.Reaches, m.To) {
 			n.send(via, Message{Detoured: new(m)})
 			return
 		}
@@ -77,14 +77,14 @@ type detour struct {
 
 // stepDetour takes a message that a peer has passed on, or wants passed on.
 func (n *Node) stepDetour(p *peer, m Message) {
-	switch to := n.peer(m.To); {
+	switch to := n.peers.find(m.To); {
 	case m.Detoured != nil:
 		// It would make a second hop.
 	case m.To == n.id && m.From.Name != p.Name:
 		n.answering = detour{to: m.From.ID(), via: p}
 		n.Step(n.Time, m)
 		n.answering = detour{}
-	case m.From.Name == p.Name && n.up(to):
+	case m.From.Name == p.Name && n.peers.up(to):
 		n.send(to, Message{Detoured: &m})
 	}
 }

@@ -48,21 +48,21 @@ type lesson struct {
 }
 
 // hasContactSince says whether the present contact with a peer had begun by a moment.
-func (n *Node) hasContactSince(p *peer, moment time.Duration) bool {
-	return n.isInContact(p) && p.contact.since <= moment
+func (cs *contacts) hasContactSince(p *peer, moment time.Duration) bool {
+	return cs.isInContact(p) && p.contact.since <= moment
 }
 
-func (n *Node) isInDoubt(p *peer) bool { return !n.hasContactSince(p, n.knows.asOf) }
+func (cs *contacts) isInDoubt(p *peer) bool { return !cs.hasContactSince(p, cs.knows.asOf) }
 
 // countsFollower is for a leader, whose election may have made up for a doubt.
 func (n *Node) countsFollower(p *peer) bool {
-	return n.hasContactSince(p, max(n.knows.asOf, n.leading.makesUpTo))
+	return n.contacts.hasContactSince(p, max(n.knows.asOf, n.leading.makesUpTo))
 }
 
 // stepWord passes a peer's Raft message on, as far as it counts.
 func (n *Node) stepWord(p *peer, m *pb.Message, isOfContact bool) {
 	isAck := n.leading != nil && m.GetType() == pb.MsgAppResp && !m.GetReject()
-	if isAck && !(isOfContact && n.countsFollower(p) && n.hasEntryOf(m)) {
+	if isAck && !(isOfContact && n.countsFollower(p) && n.log.hasEntryOf(m)) {
 		// It must commit nothing. Raft needs it to send more, and asks again at each heartbeat.
 		m = proto.CloneOf(m)
 		m.Index = new(min(m.GetIndex(), n.hardState.Commit))
@@ -74,23 +74,23 @@ func (n *Node) stepWord(p *peer, m *pb.Message, isOfContact bool) {
 
 // withEntrysTerm makes an acknowledgement name its entry. Raft acknowledges all that a member has
 // committed without comparing it, but a leader that has taken floors may have other entries there.
-func (n *Node) withEntrysTerm(ack *pb.Message) *pb.Message {
-	if term, err := n.log.Term(ack.GetIndex()); err == nil && !ack.GetReject() {
+func (l memoryLog) withEntrysTerm(ack *pb.Message) *pb.Message {
+	if term, err := l.Term(ack.GetIndex()); err == nil && !ack.GetReject() {
 		ack.LogTerm = &term
 	}
 	return ack
 }
 
 // hasEntryOf believes an acknowledgement that names no term, like those of release 0.1.1.
-func (n *Node) hasEntryOf(ack *pb.Message) bool {
-	term, _ := n.log.Term(ack.GetIndex())
+func (l memoryLog) hasEntryOf(ack *pb.Message) bool {
+	term, _ := l.Term(ack.GetIndex())
 	return ack.GetLogTerm() == 0 || ack.GetLogTerm() == term
 }
 
 // dropDoubtedWords makes the lease forget what was counted earlier, and may have been lost since.
 func (n *Node) dropDoubtedWords() {
-	for _, p := range n.peers {
-		if n.isInDoubt(p) {
+	for _, p := range n.peers.all {
+		if n.contacts.isInDoubt(p) {
 			n.lease.Forget(lease.VoterID(p.last.Voter))
 		}
 	}
@@ -98,7 +98,7 @@ func (n *Node) dropDoubtedWords() {
 
 // noteAgreement records a message whose sender knows of nothing that this leader does not.
 func (n *Node) noteAgreement(p *peer, m Message) {
-	if !n.serving() || !n.admitted(p) || p.dispute.aheadMillis != 0 {
+	if !n.serving() || !n.peers.admitted(p) || p.dispute.aheadMillis != 0 {
 		return
 	}
 	if m.Term == n.leading.term && m.LastIndex <= n.log.lastIndex() && n.lease.Covers(m.Lease) {
@@ -116,9 +116,9 @@ func (n *Node) learnFromVoters() {
 		if m.Name == n.self.Name {
 			continue
 		}
-		p := n.meet(m)
+		p := n.peers.meet(m)
 		all = min(all, p.agreedAt)
-		if !n.isInDoubt(p) {
+		if !n.contacts.isInDoubt(p) {
 			counted = append(counted, p.agreedAt)
 		}
 	}
@@ -154,36 +154,26 @@ func (n *Node) tendDoubts() {
 		r.teaches = r.nextLesson.asOf
 		r.nextLesson = lesson{n.knows.asOf, n.log.lastIndex()}
 	}
-	following := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool {
+	following := slices.DeleteFunc(n.peers.otherVoters(), func(p *peer) bool {
 		if p.last.IsCut && n.Now-p.confirmed > maxGap {
 			return true // It is heard, but does not hear.
 		}
 		if n.changingMembers() && p.diskHasFailed() {
 			return true // It can neither commit the change, nor end a doubt while that is pending.
 		}
-		return !n.up(p) || !n.isInContact(p) || !n.admitted(p) || p.confirmedTerm != r.term
+		return !n.peers.up(p) || !n.contacts.isInContact(p) || !n.peers.admitted(p) ||
+			p.confirmedTerm != r.term
 	})
-	if n.isMajorityWith(following, n.countsFollower) {
+	if n.peers.isMajorityWith(following, n.countsFollower) {
 		n.election.needsDoubtedSince = 0
 	} else {
 		n.floorAsLastResort(following)
 	}
 }
 
-// isMajorityWith says whether this member and the voters that pass a test are a majority.
-func (n *Node) isMajorityWith(voters []*peer, passes func(*peer) bool) bool {
-	count := 1
-	for _, p := range voters {
-		if passes(p) {
-			count++
-		}
-	}
-	return count >= n.majority()
-}
-
 // teach fills in the parts of a leader's message that belong to this file.
 func (n *Node) teach(p *peer, m *Message) {
-	if !n.serving() || n.isInDoubt(p) || p.contact.incarnation != p.last.Incarnation {
+	if !n.serving() || n.contacts.isInDoubt(p) || p.contact.incarnation != p.last.Incarnation {
 		return
 	}
 	if m.Raft.GetType() == pb.MsgApp || m.Piece != nil {
@@ -206,7 +196,7 @@ func (n *Node) learnFromLeader(p *peer, m Message) bool {
 	hasCaughtUp := n.raft != nil && n.hardState.Term == m.Term &&
 		n.lease.Covers(m.Lease) && n.lease.Tenure() == nil
 	if !m.Counts || m.Echo < p.contact.since || !hasCaughtUp {
-		return !n.isInDoubt(p)
+		return !n.contacts.isInDoubt(p)
 	}
 	term, _ := n.log.Term(m.Applied.Index)
 	hasEntries := term == m.Applied.Term || n.state.Index > m.Applied.Index

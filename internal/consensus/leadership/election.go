@@ -17,47 +17,6 @@ import (
 //
 // Nothing here bears on safety, since Raft still decides who gets a vote.
 
-// Fitness orders the members that could lead, best first.
-type Fitness uint8
-
-const (
-	// Fit is the usual state.
-	Fit Fitness = iota
-	// Unsettled means that the process has started, or been paused, within unsettledFor. A member
-	// outside the preferred zones has this rank too.
-	Unsettled
-	// LatelySlow means that the disk was slow within sickFor, but that its last write was not. An
-	// uncallable member has this rank too.
-	LatelySlow
-	// Sick means that the disk is slow, hung or full, or that the process is shutting down.
-	Sick
-)
-
-func (n *Node) fitness() Fitness {
-	if n.retiring {
-		return Sick
-	}
-	if n.isUncallable() {
-		return max(n.diskFitness(), LatelySlow)
-	}
-	return max(n.diskFitness(), n.zoneFitness())
-}
-
-// diskFitness is the fitness that this member would have if it were not stopping.
-func (n *Node) diskFitness() Fitness {
-	switch {
-	case n.writes.stuckFor(n.Now) > slowWrite:
-		return Sick
-	case n.Now < n.writes.sickUntil && n.writes.lastTook > slowWrite:
-		return Sick
-	case n.Now < n.writes.sickUntil:
-		return LatelySlow
-	case n.Now < n.unsettledUntil:
-		return Unsettled
-	}
-	return Fit
-}
-
 const (
 	// A leader is suspected once its heartbeats have been missing for twice the longest silence
 	// that it has lately come back from, but within these bounds.
@@ -119,7 +78,7 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if m.GetTerm() >= n.hardState.Term {
-			n.hearLeader(p)
+			e.hearLeader(n.Now, p)
 		}
 	case pb.MsgPreVote:
 		if !e.suspecting && n.leading == nil {
@@ -127,7 +86,7 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 			e.earlyAt = n.Now
 		} else if e.yields < maxYields && (n.outranks(p, m) || n.cameFirst(p, m)) {
 			n.yield()
-		} else if e.inLine && n.compareLog(m) < 0 && n.fitness() < LatelySlow {
+		} else if e.inLine && n.log.compareWith(m) < 0 && n.health.fitness() < LatelySlow {
 			// The member whose turn it is cannot win our vote, so there is no use in waiting for
 			// it.
 			e.campaignAt = n.Now
@@ -139,11 +98,11 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 	case pb.MsgVote:
 		// The candidate already has a majority of pre-votes. If a late heartbeat of the old leader
 		// has come in since, Raft would ignore this request, and the term would be wasted.
-		if m.GetTerm() > n.hardState.Term && n.leading == nil && n.admitted(p) {
+		if m.GetTerm() > n.hardState.Term && n.leading == nil && n.peers.admitted(p) {
 			_ = n.raft.ForgetLeader() // It has no way to fail.
 		}
 	case pb.MsgTimeoutNow:
-		if n.retiring {
+		if n.health.retiring {
 			return
 		}
 	}
@@ -159,7 +118,7 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 func (n *Node) yield() {
 	e := &n.election
 	e.yielded = true
-	forDisks := 2 * n.majoritysWrite()
+	forDisks := 2 * n.health.majoritysWrite()
 	if n.Now-e.yieldedAt >= forDisks {
 		e.yields++
 		e.yieldedAt = n.Now
@@ -168,16 +127,15 @@ func (n *Node) yield() {
 }
 
 // hearLeader ends any suspicion, and remembers how long the leader was silent.
-func (n *Node) hearLeader(p *peer) {
-	e := &n.election
+func (e *election) hearLeader(now time.Duration, p *peer) {
 	var longest time.Duration
-	silence := n.Now - e.heardLeader
+	silence := now - e.heardLeader
 	if e.leader == p.ID() && silence < maxLeaderTimeout && !p.last.Idle {
 		longest = max(silence, e.longestSilence-silence/forgetSilence)
 	}
 	*e = election{
 		leader:         p.ID(),
-		heardLeader:    n.Now,
+		heardLeader:    now,
 		longestSilence: longest,
 		early:          e.early,
 		earlyAt:        e.earlyAt,
@@ -192,7 +150,7 @@ func (n *Node) hearLeader(p *peer) {
 // each second of that pause, and all of those are found closed now.
 func (n *Node) LinkDown(t Time, last Header) {
 	n.advanceTime(t)
-	p := n.peer(last.From.ID())
+	p := n.peers.find(last.From.ID())
 	justWoke := n.Now < n.wakingUntil
 	if p != nil && n.raft != nil && p.last.Incarnation == last.Incarnation && !justWoke {
 		p.excused = -upWithin
@@ -215,9 +173,9 @@ func (n *Node) watchLeader() {
 	if n.idle() {
 		timeout += 2 * idleTickEvery
 	}
-	timeout = max(timeout, n.leastPatience())
+	timeout = max(timeout, n.health.leastPatience(n.election.leader))
 	ignoresPolls := n.leaderIgnoresPolls()
-	alone := n.majority() == 1 && e.leader == 0
+	alone := n.peers.majority() == 1 && e.leader == 0
 	if !e.suspecting && (ignoresPolls || n.Now-e.heardLeader > timeout || alone) {
 		n.suspect()
 	}
@@ -226,7 +184,7 @@ func (n *Node) watchLeader() {
 	}
 	// A member that is waiting for its disk does not stand. Either the write is a vote for another
 	// member, or the disk is too slow for a leader.
-	if e.suspecting && n.Now >= e.campaignAt && n.writes.last() == nil && !n.retiring {
+	if e.suspecting && n.Now >= e.campaignAt && n.writes.last() == nil && !n.health.retiring {
 		e.yielded = false
 		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
 		e.inLine = false
@@ -241,18 +199,19 @@ func (n *Node) suspect() {
 	e.suspecting = true
 	e.campaignAt = n.Now
 	e.inLine = true
-	for _, p := range n.otherVoters() {
-		mayStand := p.ID() != e.leader && n.up(p) && n.admitted(p) && !n.isLostWithLeader(p)
+	for _, p := range n.peers.otherVoters() {
+		mayStand := p.ID() != e.leader && n.peers.up(p) && n.peers.admitted(p) &&
+			!n.isLostWithLeader(p)
 		if mayStand && n.standsBefore(p) {
 			e.campaignAt += headStart + min(2*p.minRoundTrip(), maxLeaderTimeout)
 		}
 	}
-	if n.fitness() == Sick {
+	if n.health.fitness() == Sick {
 		e.campaignAt += sickDelay
 	}
 	_ = n.raft.ForgetLeader() // It has no way to fail.
 	if early := e.early; early != nil && n.Now-e.earlyAt < maxSlack {
-		if p := n.peerWithVoterID(ID(early.GetFrom())); p != nil {
+		if p := n.peers.withVoterID(ID(early.GetFrom())); p != nil {
 			n.stepElection(p, early)
 		}
 	}
@@ -284,31 +243,31 @@ func (n *Node) awaitElection() {
 // A new campaign would void its votes, and take just as long.
 func (n *Node) awaitsSlowDisks() bool {
 	since := n.election.awaitedAt
-	return since != 0 && n.Now-since < writesToElect*n.majoritysWrite()
+	return since != 0 && n.Now-since < writesToElect*n.health.majoritysWrite()
 }
 
 // majoritysWrite is how long the quickest majority of the voters takes for a write, if that is
 // slow, and otherwise zero. So one hung disk holds no healthy majority up.
-func (n *Node) majoritysWrite() time.Duration {
-	writes := []time.Duration{ifSlow(n.writes.usuallyTakes)}
-	for _, p := range n.otherVoters() {
-		if n.up(p) && n.admitted(p) && !p.diskHasFailed() {
+func (h *health) majoritysWrite() time.Duration {
+	writes := []time.Duration{ifSlow(h.writes.usuallyTakes)}
+	for _, p := range h.peers.otherVoters() {
+		if h.peers.up(p) && h.peers.admitted(p) && !p.diskHasFailed() {
 			writes = append(writes, p.last.WritesTake)
 		}
 	}
-	if len(writes) < n.majority() {
+	if len(writes) < h.peers.majority() {
 		return 0
 	}
 	slices.Sort(writes)
-	return min(writes[n.majority()-1], failedWrite)
+	return min(writes[h.peers.majority()-1], failedWrite)
 }
 
 // turn is long enough for a member's pre-vote to reach us, and for its vote to follow. The last
 // leader may be suspected because it is slow, so its round trip counts only if there is no majority
 // without it.
 func (n *Node) turn() time.Duration {
-	voters := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool { return !n.up(p) })
-	if len(voters) >= n.majority() {
+	voters := slices.DeleteFunc(n.peers.otherVoters(), func(p *peer) bool { return !n.peers.up(p) })
+	if len(voters) >= n.peers.majority() {
 		voters = slices.DeleteFunc(voters, func(p *peer) bool {
 			return p.ID() == n.election.leader
 		})
@@ -324,18 +283,19 @@ func (n *Node) turn() time.Duration {
 // equally fit ones the better zone is first. Next is the holder of the lease, since it would
 // otherwise have to hand over.
 func (n *Node) standsBefore(p *peer) bool {
-	if byZone := n.compareZones(p.last.Zone, n.config.Zone); byZone != 0 {
-		return cmp.Or(cmp.Compare(p.last.Fitness, n.fitness()), byZone) < 0
+	if byZone := n.health.compareZones(p.last.Zone, n.config.Zone); byZone != 0 {
+		return cmp.Or(cmp.Compare(p.last.Fitness, n.health.fitness()), byZone) < 0
 	}
-	if p.last.Fitness == n.fitness() && (n.holdsApart() || n.holderPeer() == p) {
+	if p.last.Fitness == n.health.fitness() && (n.holdsApart() || n.holderPeer() == p) {
 		return !n.holdsApart()
 	}
-	return cmp.Or(cmp.Compare(p.last.Fitness, n.fitness()), cmp.Compare(p.Name, n.self.Name)) < 0
+	byFitness := cmp.Compare(p.last.Fitness, n.health.fitness())
+	return cmp.Or(byFitness, cmp.Compare(p.Name, n.self.Name)) < 0
 }
 
 // outranks says whether a pre-candidate should win rather than this member.
 func (n *Node) outranks(p *peer, preVote *pb.Message) bool {
-	byLog := n.compareLog(preVote)
+	byLog := n.log.compareWith(preVote)
 	return preVote.GetTerm() > n.hardState.Term && (byLog > 0 || (byLog == 0 && n.standsBefore(p)))
 }
 
@@ -343,17 +303,17 @@ func (n *Node) outranks(p *peer, preVote *pb.Message) bool {
 // It is about to get our pre-vote, so standing as well could only split the term. If no
 // majority has quick disks, any will do, since a split then costs many seconds.
 func (n *Node) cameFirst(p *peer, preVote *pb.Message) bool {
-	canWin := preVote.GetTerm() > n.hardState.Term && n.compareLog(preVote) >= 0
-	if n.majoritysWrite() > 0 && n.leading == nil {
+	canWin := preVote.GetTerm() > n.hardState.Term && n.log.compareWith(preVote) >= 0
+	if n.health.majoritysWrite() > 0 && n.leading == nil {
 		return canWin && n.raft.BasicStatus().RaftState != raft.StatePreCandidate
 	}
 	return n.election.inLine && canWin && p.last.Fitness < LatelySlow
 }
 
-// compareLog is positive if a pre-candidate's log is better than ours, and negative if it is worse.
-func (n *Node) compareLog(preVote *pb.Message) int {
-	last := n.log.lastIndex()
-	lastTerm, _ := n.log.Term(last)
+// compareWith is positive if a pre-candidate's log is better than this, and negative if worse.
+func (l memoryLog) compareWith(preVote *pb.Message) int {
+	last := l.lastIndex()
+	lastTerm, _ := l.Term(last)
 	return cmp.Or(cmp.Compare(preVote.GetLogTerm(), lastTerm),
 		cmp.Compare(preVote.GetIndex(), last))
 }

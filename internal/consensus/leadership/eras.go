@@ -75,7 +75,7 @@ func (n *Node) showLogToLease() {
 	n.lease.Observe(lease.Log{
 		Era:     n.state.Era,
 		Voters:  e.voters,
-		Ceiling: n.usableCeiling(),
+		Ceiling: n.horizon.usableCeiling(),
 		Stored:  e.stored,
 	})
 }
@@ -121,13 +121,13 @@ func (n *Node) eraIsDue() bool {
 	}
 	abstains := func(p *peer) bool {
 		report := p.last.Lease
-		return report.Abstains && report.Epoch.Era() == n.state.Era.Number && n.admitted(p)
+		return report.Abstains && report.Epoch.Era() == n.state.Era.Number && n.peers.admitted(p)
 	}
 	isStuck := n.lease.IsShortOfTurns() || n.takeover.insisted > maxInsisted
 	// An election that has made up for doubts has shown nothing of the old era's promises.
 	isInDoubt := n.leading.makesUpTo > n.knows.asOf
 	return n.floorIsDue() || isStuck || isInDoubt || n.lease.Report(n.Now).Abstains ||
-		slices.ContainsFunc(n.otherVoters(), abstains)
+		slices.ContainsFunc(n.peers.otherVoters(), abstains)
 }
 
 // withEra returns the state once an entry has begun an era, but before it raises the ceiling.

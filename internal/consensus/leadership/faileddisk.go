@@ -41,12 +41,15 @@ func (p *peer) cannotRegroup() bool {
 // blocksRecovery says that this leader can commit nothing, although most members run and can write.
 // Some of those have no vote, and it cannot give them one. Only a recovery can, and none begins
 // while there is a leader.
-func (n *Node) blocksRecovery() bool {
-	if !slices.ContainsFunc(n.peers, (*peer).diskHasFailed) {
+func (h *health) blocksRecovery() bool {
+	if !slices.ContainsFunc(h.peers.all, (*peer).diskHasFailed) {
 		return false // This runs for every message, so the usual case is kept cheap.
 	}
-	writes := func(p *peer) bool { return n.up(p) && !p.diskHasFailed() }
-	commits := func(p *peer) bool { return writes(p) && n.admitted(p) }
-	survives := func(m Member) bool { return m.Name == n.self.Name || writes(n.peer(m.ID())) }
-	return !n.isMajorityWith(n.otherVoters(), commits) && n.state.Members.CanRecoverWith(survives)
+	writes := func(p *peer) bool { return h.peers.up(p) && !p.diskHasFailed() }
+	commits := func(p *peer) bool { return writes(p) && h.peers.admitted(p) }
+	survives := func(m Member) bool {
+		return m.Name == h.peers.self.Name || writes(h.peers.find(m.ID()))
+	}
+	return !h.peers.isMajorityWith(h.peers.otherVoters(), commits) &&
+		h.state.Members.CanRecoverWith(survives)
 }

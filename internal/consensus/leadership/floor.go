@@ -105,7 +105,7 @@ func (n *Node) termFloor(best *evidence, participants Members) uint64 {
 	walls := []int64{n.WallMillis}
 	for _, m := range participants {
 		if m.Name != n.self.Name {
-			walls = append(walls, n.peer(m.ID()).last.WallMillis)
+			walls = append(walls, n.peers.find(m.ID()).last.WallMillis)
 		}
 	}
 	var clock oracle.Clock

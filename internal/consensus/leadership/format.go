@@ -135,7 +135,8 @@ func (n *Node) RaiseFormatLevel(t Time, commandID uint64, limit int) error {
 		command.Era = n.nextEra()
 		command.Floor = max(n.state.Ceiling, n.leading.proposedCeiling)
 		command.ClockMillis = n.clock.Millis(n.Now)
-		command.Ceiling = oracle.FirstCeiling(command.Floor, n.ceilingClock(command.ClockMillis))
+		clockMillis := n.horizon.ceilingClock(command.ClockMillis)
+		command.Ceiling = oracle.FirstCeiling(command.Floor, clockMillis)
 	}
 	if n.raft.Propose(encode(command)) != nil {
 		return ErrBusy
@@ -150,11 +151,11 @@ func (n *Node) levelThatAllRead(limit int) (int, error) {
 	newest := n.config.MaxFormatLevel
 	reads := map[string]int{n.self.Name: n.config.MaxFormatLevel}
 	for _, m := range n.state.Members {
-		p := n.peer(m.ID())
+		p := n.peers.find(m.ID())
 		switch {
 		case m.Name == n.self.Name:
 			// It has been counted above.
-		case !n.up(p):
+		case !n.peers.up(p):
 			silent = append(silent, m.Name)
 		default:
 			reads[m.Name] = max(p.last.MaxFormatLevel, firstFormatLevel)

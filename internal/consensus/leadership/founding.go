@@ -58,8 +58,8 @@ func (l Log) hasEnded(cluster, generation uint64) bool {
 // awaitsEmptyDirectories says whether this member's restore has ended the generation of a peer.
 func (n *Node) awaitsEmptyDirectories() bool {
 	var old []string
-	for _, p := range n.peers {
-		if n.up(p) && n.rejoin.own.hasEnded(p.last.Cluster, p.last.Generation) {
+	for _, p := range n.peers.all {
+		if n.peers.up(p) && n.rejoin.own.hasEnded(p.last.Cluster, p.last.Generation) {
 			old = append(old, p.Name)
 		}
 	}
@@ -85,8 +85,8 @@ func (n *Node) Found(t Time, origin Origin) error {
 	var silent []string
 	level := n.config.MaxFormatLevel
 	walls := []int64{n.WallMillis}
-	for _, p := range n.otherVoters() {
-		if !n.up(p) || n.rejoin.evidence[p.ID()] == nil {
+	for _, p := range n.peers.otherVoters() {
+		if !n.peers.up(p) || n.rejoin.evidence[p.ID()] == nil {
 			silent = append(silent, p.Name)
 		}
 		level = min(level, p.last.MaxFormatLevel)
@@ -117,8 +117,8 @@ func (n *Node) Found(t Time, origin Origin) error {
 
 // knowsOfCluster says whether this member, or one within reach, belongs to a cluster.
 func (n *Node) knowsOfCluster() bool {
-	inCluster := func(p *peer) bool { return n.up(p) && p.last.Cluster != 0 }
-	return n.state.Cluster != 0 || slices.ContainsFunc(n.peers, inCluster)
+	inCluster := func(p *peer) bool { return n.peers.up(p) && p.last.Cluster != 0 }
+	return n.state.Cluster != 0 || slices.ContainsFunc(n.peers.all, inCluster)
 }
 
 // foundingIsStored says whether every member has the best founding log. If this member lacks it,

@@ -64,7 +64,7 @@ func (n *Node) Promise(t Time, cluster, surveyed, generation uint64, survivors M
 	}
 	n.leaveGeneration(cluster, generation)
 	n.rejoin.recovering = true
-	n.rejoin.pausedBefore = n.paused
+	n.rejoin.pausedBefore = n.contacts.paused
 	n.rejoin.wanted = survivors
 	return nil
 }
@@ -119,7 +119,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	s.Era.IsOpen = false
 	// Without this, the only voter would be a majority of the wall clocks, and believe its own.
 	// The plan has counted its own wait, but a pause of this process may have prolonged that.
-	n.clock.Follow(n.Now, s.ClockMillis, (n.paused - r.pausedBefore).Milliseconds())
+	n.clock.Follow(n.Now, s.ClockMillis, (n.contacts.paused - r.pausedBefore).Milliseconds())
 	n.regrouped = false
 	n.adoptState(s)
 	return nil
@@ -139,13 +139,13 @@ func (n *Node) owesFirstPromise(m Message) bool {
 // the later generation in its messages, and so ends the earlier one in every member that it
 // reaches.
 func (n *Node) leaveGeneration(cluster, later uint64) {
-	members := n.members()
+	members := n.peers.members()
 	n.hardState.Promised = later
 	n.hardState.WasIntact = n.hardState.WasIntact || !n.hardState.Stale
 	if !n.ownLog().Empty() {
 		n.writes.schedule()
 	}
-	n.peers = nil
+	n.peers.all = nil
 	n.rollDeadline = 0
 	n.resign(Stale)
 	n.state = State{Cluster: cluster, Generation: later, Members: members}

@@ -43,14 +43,15 @@ func (n *Node) holdsApart() bool { return n.lease.Tenure() != nil && !n.serving(
 
 // belowReserve is the timestamp for a reading of the clock, unless that is too near the ceiling.
 // Bounds that followed the clock up to the ceiling would look like load, and raise it further.
-func (n *Node) belowReserve(millis int64) timestamp.Timestamp {
-	return timestamp.At(max(min(millis, n.usableCeiling().Millis()-oracle.ReserveMillis), 0))
+func (w *horizonWatch) belowReserve(millis int64) timestamp.Timestamp {
+	return timestamp.At(max(min(millis, w.usableCeiling().Millis()-oracle.ReserveMillis), 0))
 }
 
 // wantedLimit is anchored to the clock and not to the last limit, or each takeover would push
 // timestamps further ahead. It is at least needed, as far as the ceiling allows.
 func (n *Node) wantedLimit(needed timestamp.Timestamp) timestamp.Timestamp {
-	return max(n.belowReserve(n.clock.Millis(n.Now)+leadMillis), min(needed, n.usableCeiling()))
+	byClock := n.horizon.belowReserve(n.clock.Millis(n.Now) + leadMillis)
+	return max(byClock, min(needed, n.horizon.usableCeiling()))
 }
 
 // raiseLimit runs at each tick. The leader's heartbeats carry its request.
@@ -59,7 +60,7 @@ func (n *Node) raiseLimit() {
 	if tenure == nil {
 		return
 	}
-	n.lease.Raise(n.wantedLimit(tenure.Oracle.Issued() + n.margin()))
+	n.lease.Raise(n.wantedLimit(tenure.Oracle.Issued() + n.takeover.margin(n.Now)))
 	if n.holdsApart() {
 		n.askVoters(Message{WantsReply: true})
 	}
@@ -67,12 +68,12 @@ func (n *Node) raiseLimit() {
 
 // margin is the room to ask for where timestamps are ahead of the clock. It grows with the time
 // since the lease last moved, so that moves in quick succession add less time than they take.
-func (n *Node) margin() timestamp.Timestamp {
-	return timestamp.At(min((n.Now-n.takeover.movedAt).Milliseconds()/2, oracle.MarginMillis))
+func (t *takeover) margin(now time.Duration) timestamp.Timestamp {
+	return timestamp.At(min((now-t.movedAt).Milliseconds()/2, oracle.MarginMillis))
 }
 
 func (n *Node) askVoters(m Message) {
-	for _, p := range n.otherVoters() {
+	for _, p := range n.peers.otherVoters() {
 		n.send(p, m)
 	}
 }
@@ -110,7 +111,7 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 	s.reply.Voters = n.votersOfGrant(n.state.Members)
 	s.leaseEnd = inTerm.leaseEnd
 	if n.holdsApart() {
-		s.leaseEnd = n.heardByMajorityAt() + leaseDuration
+		s.leaseEnd = n.peers.heardByMajorityAt() + leaseDuration
 	}
 	return s
 }
@@ -128,18 +129,18 @@ func (n *Node) prolongSupport(m Message) {
 }
 
 // heardByMajorityAt is like followedAt, whatever the others' terms are.
-func (n *Node) heardByMajorityAt() time.Duration {
-	moments := []time.Duration{n.Now}
-	for _, p := range n.otherVoters() {
+func (t *peerTable) heardByMajorityAt() time.Duration {
+	moments := []time.Duration{t.Now}
+	for _, p := range t.otherVoters() {
 		moments = append(moments, p.confirmed)
 	}
 	slices.Sort(moments)
-	return moments[len(moments)-n.majority()]
+	return moments[len(moments)-t.majority()]
 }
 
 // grantsEnd is the moment of steady time from which this member grants no timestamps.
 func (n *Node) grantsEnd() time.Duration {
-	if n.isUnproven() || n.lacksCountedMajority() {
+	if n.state.isUnproven() || n.lacksCountedMajority() {
 		return 0
 	}
 	if n.holdsApart() {
@@ -151,7 +152,7 @@ func (n *Node) grantsEnd() time.Duration {
 // endApart is when a holder that does not lead must stop, because the clock has reached its ceiling
 // or the roll has run out. Only the leader can tell whether timestamps may go on from there.
 func (n *Node) endApart() time.Duration {
-	return min(n.reaches(n.usableCeiling().Millis()), n.rollEnd())
+	return min(n.reaches(n.horizon.usableCeiling().Millis()), n.rollEnd())
 }
 
 // reaches is when the group's clock shows a time, if all that it has left out has really passed.
@@ -166,7 +167,7 @@ func (n *Node) limitEnd() time.Duration {
 		return math.MaxInt64
 	}
 	endMillis := tenure.Limit.Millis() + maxLimitLagMillis
-	if endMillis >= n.usableCeiling().Millis() {
+	if endMillis >= n.horizon.usableCeiling().Millis() {
 		return math.MaxInt64
 	}
 	return time.Duration(endMillis-n.clock.Millis(0)) * time.Millisecond
@@ -191,7 +192,7 @@ func (n *Node) OracleTime() (clockMillis, ceilingMillis int64) {
 func (n *Node) notePassedTime() {
 	limit := n.lease.Tenure().Limit
 	millis := n.state.ClockMillis
-	if limit < n.belowReserve(math.MaxInt64) {
+	if limit < n.horizon.belowReserve(math.MaxInt64) {
 		millis = min(millis, limit.Millis()-oracle.ReserveMillis)
 	}
 	n.passedMillis = max(n.passedMillis, millis)

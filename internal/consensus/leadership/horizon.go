@@ -60,6 +60,7 @@ func HorizonIn(records map[string][]byte) (h Horizon, found bool) {
 
 // horizonWatch is a member's decoded copy of the horizon.
 type horizonWatch struct {
+	state *State
 	Horizon
 	encoded []byte
 	// lateSince is since when timestamps could have been granted below a ceiling that the clock
@@ -67,15 +68,14 @@ type horizonWatch struct {
 	lateSince time.Duration
 }
 
-// horizon returns nil if there is no limit.
-func (n *Node) horizon() *horizonWatch {
-	w := &n.horizonWatch
-	encoded := n.state.Records[HorizonKey]
+// current returns nil if there is no limit.
+func (w *horizonWatch) current() *horizonWatch {
+	encoded := w.state.Records[HorizonKey]
 	if encoded == nil {
 		return nil
 	}
 	if !bytes.Equal(encoded, w.encoded) {
-		w.Horizon, _ = HorizonIn(n.state.Records)
+		w.Horizon, _ = HorizonIn(w.state.Records)
 		w.encoded = encoded
 	}
 	return w
@@ -83,24 +83,24 @@ func (n *Node) horizon() *horizonWatch {
 
 // ceilingClock is the reading of the clock that ceilings follow. It stands still before they would
 // enter the reserve.
-func (n *Node) ceilingClock(clockMillis int64) int64 {
-	if h := n.horizon(); h != nil {
+func (w *horizonWatch) ceilingClock(clockMillis int64) int64 {
+	if h := w.current(); h != nil {
 		return min(clockMillis, h.Millis-ReserveMillis-oracle.WindowMillis)
 	}
 	return clockMillis
 }
 
 // usableCeiling is the limit of the oracle.
-func (n *Node) usableCeiling() timestamp.Timestamp {
-	if h := n.horizon(); h != nil {
-		return min(n.state.Ceiling, timestamp.At(h.Millis))
+func (w *horizonWatch) usableCeiling() timestamp.Timestamp {
+	if h := w.current(); h != nil {
+		return min(w.state.Ceiling, timestamp.At(h.Millis))
 	}
-	return n.state.Ceiling
+	return w.state.Ceiling
 }
 
 // timestampsEnd is the moment of steady time from which the leader grants no timestamps.
 func (n *Node) timestampsEnd() time.Duration {
-	h := n.horizon()
+	h := n.horizon.current()
 	if h == nil {
 		return math.MaxInt64
 	}
@@ -139,11 +139,11 @@ const (
 )
 
 func (n *Node) horizonState() HorizonState {
-	h := n.horizon()
+	h := n.horizon.current()
 	switch {
 	case h == nil:
 		return ""
-	case n.isUnproven() || n.Now >= n.timestampsEnd():
+	case n.state.isUnproven() || n.Now >= n.timestampsEnd():
 		return AtHorizon
 	case n.clock.Millis(n.Now) >= h.Millis-ReserveMillis:
 		return InReserve
@@ -152,16 +152,16 @@ func (n *Node) horizonState() HorizonState {
 }
 
 // allHeardUntil counts from when this member sent the messages that the others have answered.
-func (n *Node) allHeardUntil(voters []ID) time.Duration {
+func (t *peerTable) allHeardUntil(self ID, voters []ID) time.Duration {
 	if len(voters) < leastForReserve {
 		return 0
 	}
-	heardAfter := n.Now
+	heardAfter := t.Now
 	for _, voter := range voters {
-		if voter == n.hardState.Voter {
+		if voter == self {
 			continue
 		}
-		p := n.peerWithVoterID(voter)
+		p := t.withVoterID(voter)
 		if p == nil || p.confirmed == 0 {
 			return 0
 		}

@@ -33,15 +33,15 @@ func (s State) rememberedLists() []string {
 
 // recordOfListsInUse returns what a change of members must log. A member that has never told its
 // list is taken to have the first that names it, with which it was started.
-func (n *Node) recordOfListsInUse() map[string][]byte {
-	if !n.state.mayForgetLists() {
+func (t *peerTable) recordOfListsInUse() map[string][]byte {
+	if !t.state.mayForgetLists() {
 		return nil
 	}
-	logged := n.state.listsInUse()
-	known := slices.Concat(n.state.rememberedLists(), n.state.listsAfterReplacement())
+	logged := t.state.listsInUse()
+	known := slices.Concat(t.state.rememberedLists(), t.state.listsAfterReplacement())
 	inUse := map[string]string{}
-	for _, m := range n.state.Members {
-		told := slices.IndexFunc(known, func(list string) bool { return n.hasList(m, list) })
+	for _, m := range t.state.Members {
+		told := slices.IndexFunc(known, func(list string) bool { return t.hasList(m, list) })
 		first := slices.IndexFunc(known, func(list string) bool { return listNames(list, m) })
 		switch {
 		case told >= 0:
@@ -56,10 +56,10 @@ func (n *Node) recordOfListsInUse() map[string][]byte {
 }
 
 // hasList says whether a member had this --peers when it was last heard.
-func (n *Node) hasList(m Member, list string) bool {
-	if m.Name == n.self.Name {
-		return list == n.list
+func (t *peerTable) hasList(m Member, list string) bool {
+	if m.Name == t.self.Name {
+		return list == t.list
 	}
-	p := n.peer(m.ID())
+	p := t.find(m.ID())
 	return p != nil && p.last.ListID == IDOf(list)
 }

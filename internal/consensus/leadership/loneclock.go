@@ -22,7 +22,7 @@ type loneClock struct {
 // holdLoneClockBack replaces a lone reading by as much of it as the monotonic clock or the keepers
 // confirm.
 func (n *Node) holdLoneClockBack(walls []int64) []int64 {
-	if len(walls) != 1 || n.horizon() == nil {
+	if len(walls) != 1 || n.horizon.current() == nil {
 		return walls
 	}
 	pausedMillis := max(n.clock.SkippedMillis()-n.lone.doubtedMillis, 0)
@@ -32,9 +32,9 @@ func (n *Node) holdLoneClockBack(walls []int64) []int64 {
 
 // resumeClock sets the clock for a term that is about to open.
 func (n *Node) resumeClock(walls []int64) {
-	if len(walls) != 1 || n.horizon() == nil {
+	if len(walls) != 1 || n.horizon.current() == nil {
 		walls = n.state.withLead(walls)
-		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.wallMajority(len(walls)))
+		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.peers.wallMajority(len(walls)))
 		return
 	}
 	// A regrouping's term is a floor from the clocks of all who took part.
@@ -48,10 +48,10 @@ func (n *Node) resumeClock(walls []int64) {
 
 // steerClock corrects the clock by the wall clocks that have been heard lately.
 func (n *Node) steerClock(walls []int64) {
-	if len(walls) == 1 && n.horizon() != nil && n.lone.doubtedMillis > 0 {
+	if len(walls) == 1 && n.horizon.current() != nil && n.lone.doubtedMillis > 0 {
 		return // Only the keepers or a learner can end the doubt.
 	}
-	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), n.wallMajority(len(walls)))
+	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), n.peers.wallMajority(len(walls)))
 	n.lone.doubtedMillis = min(n.lone.doubtedMillis, n.clock.SkippedMillis())
 }
 

@@ -81,7 +81,7 @@ func (n *Node) votersOfPassedOver(best *evidence) (voters Members) {
 // shownLogs begins with this member's own.
 func (n *Node) shownLogs() []*evidence {
 	logs := []*evidence{n.rejoin.evidence[n.id]}
-	for _, p := range n.peers {
+	for _, p := range n.peers.all {
 		logs = append(logs, n.rejoin.evidence[p.ID()])
 	}
 	return slices.DeleteFunc(logs, func(e *evidence) bool { return e == nil })

@@ -90,24 +90,21 @@ type Node struct {
 	hardState HardState
 	writes    writeQueue
 
-	// download is the large state that this process is fetching, and transfers counts those that it
-	// has begun to fetch. restoring is set only while Raft is given a snapshot that was fetched.
-	download  *download
-	transfers uint64
+	// restoring is set only while Raft is given a snapshot that was fetched.
 	restoring *State
 
-	peers    []*peer
+	// These parts have their own state and rules. Each is given pointers to what it may read of the
+	// rest (New), so a Node must not be copied.
+	peers     peerTable
+	health    health
+	contacts  contacts
+	transfers transfers
+	horizon   horizonWatch
+
 	election election
 	detector detector
-	calls    callability
 	// answering is set only while a message is taken that came by a detour.
 	answering detour
-	// hasBacklog is from ObserveBacklog.
-	hasBacklog bool
-	// lacksPromptMajority is as of the last tick (slowleader.go).
-	lacksPromptMajority bool
-	// outpacedVotersFor is how long it has been prompt beside voters that are not (slowvoters.go).
-	outpacedVotersFor time.Duration
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.
@@ -117,10 +114,8 @@ type Node struct {
 	leaseMoves uint64
 	// passedMillis is a time that no later timestamp is below (notePassedTime).
 	passedMillis int64
-	horizonWatch horizonWatch
 	// rollDeadline is zero until this process has learnt one in its generation (deadline.go).
 	rollDeadline time.Duration
-	leaderZones  leaderZones
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
 	lone  loneClock
@@ -129,46 +124,30 @@ type Node struct {
 	supportEnd time.Duration
 	// lastLed is the latest message that this member has heard from a leader (putback.go).
 	lastLed leadersMessage
-	// paused is the sum of this process's long pauses, and inherited is when its predecessor last
-	// wrote the disk, if it has kept that one's voter ID (contact.go).
-	paused    time.Duration
+	// inherited is when this process's predecessor last wrote the disk, if it has kept that one's
+	// voter ID (contact.go).
 	inherited Moment
-	nap       nap
-	// allNaps is the sum of the naps so far.
-	allNaps  time.Duration
-	sendings sendings
-	knows    knowledge
+	knows     knowledge
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
 	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.
 	regrouped bool
 
 	startedAt, nextTick time.Duration
-	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.
-	unsettledUntil time.Duration
 	// Until wakingUntil, this process is reading what has piled up during a long pause.
 	wakingUntil time.Duration
-	// A peer last vouched for this member's clock at vouchedAt. unsureUntil is the last moment at
-	// which it may have been catching up (solitude.go).
-	vouchedAt, unsureUntil time.Duration
 	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
 	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero. If this member begins to serve before
 	// the group's clock has made up for a pause, it is that moment. A leader that has made up
 	// for it sets it to zero again (settlePause).
 	wokeAt time.Duration
-	// retiring says that the process is about to stop, and so will not stand for election. It
-	// was told so at retiredAt.
-	retiring  bool
-	retiredAt time.Duration
 	// listUnknownSince is when the member, though caught up, first did not find its --peers in the
 	// log. It is zero at all other times.
 	listUnknownSince time.Duration
 	// isListAccepted says that it has found it there.
 	isListAccepted bool
-	// firstRefused and lastRefused are the ends of the latest unbroken series of messages in which
-	// a leader has told this member to stop.
-	firstRefused, lastRefused time.Duration
+	refusals       refusals
 
 	ready        Ready
 	servingState *ServingState
@@ -208,17 +187,26 @@ func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
 		return nil, fmt.Errorf("the log of member %s %w", config.Name, err)
 	}
 	n := &Node{
-		config:         config,
-		self:           self,
-		id:             self.ID(),
-		Time:           t,
-		diskState:      diskState,
-		random:         rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))),
-		startedAt:      t.Now,
-		unsettledUntil: t.Now + unsettledFor,
-		hardState:      log.HardState,
-		list:           config.Peers.String(),
+		config:    config,
+		self:      self,
+		id:        self.ID(),
+		Time:      t,
+		diskState: diskState,
+		random:    rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))),
+		startedAt: t.Now,
+		hardState: log.HardState,
+		list:      config.Peers.String(),
 	}
+	n.peers = peerTable{
+		Time: &n.Time, state: &n.state, config: config, self: self, id: n.id, list: n.list,
+	}
+	n.health = health{
+		Time: &n.Time, state: &n.state, peers: &n.peers, writes: &n.writes,
+		zone: config.Zone, unsettledUntil: t.Now + unsettledFor,
+	}
+	n.contacts = contacts{Time: &n.Time, peers: &n.peers, knows: &n.knows}
+	n.transfers = transfers{Time: &n.Time, peers: &n.peers, host: n}
+	n.horizon = horizonWatch{state: &n.state}
 	n.incarnation = n.drawID()
 	n.detector = newDetector(t.Now)
 	if log.founded() {
@@ -230,7 +218,8 @@ func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
 	}
 	if log.Promised > n.state.Generation {
 		// A recovery has ended the generation of this log, so the log's state no longer counts.
-		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: n.members()}
+		members := n.peers.members()
+		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: members}
 	}
 	if diskState == Verified {
 		n.inherited = log.Written
@@ -256,14 +245,15 @@ func (n *Node) Tick(t Time) {
 		}
 		n.raiseLimit()
 		n.judgeSlowness()
-		n.judgeVoters()
+		votes := n.raft != nil && n.peers.hasVote(n.hardState.Voter)
+		n.health.judgeVoters(votes || n.hearsLeader())
 		if n.leading != nil {
 			n.tickRaft() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()
 			n.judgeClocks()
 		}
 		n.pingPeers()
-		n.tendTransfers()
+		n.transfers.tend()
 		n.checkPeersFlag()
 	}
 	n.react()
@@ -301,22 +291,22 @@ func (n *Node) advanceTime(t Time) {
 		if n.takeover.returnAt != 0 {
 			n.takeover.returnAt = t.Now + returnAfter
 		}
-		for _, p := range n.peers {
+		for _, p := range n.peers.all {
 			p.excused += pause
 		}
 		if pause > maxSlack {
-			n.unsettledUntil = t.Now + unsettledFor
+			n.health.unsettledUntil = t.Now + unsettledFor
 		}
 		if pause > maxGap {
-			n.paused += pause
+			n.contacts.paused += pause
 		} else if pause > longPause {
-			n.nap = nap{max(pause, n.napped()), t.Now}
-			n.allNaps += pause
+			n.contacts.nap = nap{max(pause, n.contacts.napped()), t.Now}
+			n.contacts.allNaps += pause
 		}
 		if pause > longPause {
 			n.clock.Skip(pause)
 			n.supportEnd = 0 // Its replies now tell a wrong time (putback.go).
-			n.unsureUntil = t.Now
+			n.contacts.unsureUntil = t.Now
 			n.wokeAt = t.Now
 			n.wakingUntil = t.Now + upWithin
 		}
@@ -358,16 +348,6 @@ func (n *Node) Ready() Ready {
 
 // State is what the entries that this member has applied add up to.
 func (n *Node) State() State { return n.state }
-
-func (n *Node) majority() int {
-	voters := 0
-	for i := range n.state.Members {
-		if !n.state.Members[i].Learner {
-			voters++
-		}
-	}
-	return majorityOf(voters)
-}
 
 func (n *Node) jitter(upTo time.Duration) time.Duration {
 	return time.Duration(n.random.Int64N(int64(upTo)))

@@ -13,5 +13,7 @@ func TestMembersThatBelieveOldAnswersAreCaught(t *testing.T) {
 		Old:  "m.Echo+supportFor)\n", New: "m.Echo+supportFor)\n}\n{\n",
 	})
 	mutant.Caught(t, "./"+dir, "TestAnAnswerToAForgottenMessageConfirms", "has not sent",
-		mutant.Edit{File: dir + "/peer.go", Old: " && !n.sendings.excludes(m.Echo)", New: ""})
+		mutant.Edit{
+			File: dir + "/peer.go", Old: " && !n.contacts.sendings.excludes(m.Echo)", New: "",
+		})
 }

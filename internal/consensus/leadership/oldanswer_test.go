@@ -16,7 +16,7 @@ func settledPair(t *testing.T) (g *wiredGroup, leader, follower *Node) {
 func pingAt(now Time, from, to *Node) Message {
 	from.advanceTime(now)
 	from.Ready()
-	from.ping(from.peer(to.id))
+	from.ping(from.peers.find(to.id))
 	return from.Ready().Messages[0]
 }
 
@@ -47,11 +47,11 @@ func TestAnAnswerToAForgottenMessageConfirmsNothing(t *testing.T) {
 	forgotten := answer
 	forgotten.Echo++
 	leader.Step(g.time(), forgotten)
-	if leader.peer(follower.id).confirmed == forgotten.Echo {
+	if leader.peers.find(follower.id).confirmed == forgotten.Echo {
 		t.Fatal("the leader's lease rests on a message that it has not sent")
 	}
 	leader.Step(g.time(), answer)
-	if leader.peer(follower.id).confirmed != answer.Echo {
+	if leader.peers.find(follower.id).confirmed != answer.Echo {
 		t.Fatal("a true answer confirms nothing")
 	}
 }

@@ -12,4 +12,4 @@ const smallListsLevel = 2
 
 // mayHaveOlderMembers is true while the whole group can still be rolled back to release 0.1.1,
 // which relies on the length of --peers alone, whichever earlier list a disk is put back to.
-func (n *Node) mayHaveOlderMembers() bool { return n.state.ActiveFormatLevel() < smallListsLevel }
+func (s *State) mayHaveOlderMembers() bool { return s.ActiveFormatLevel() < smallListsLevel }

@@ -69,15 +69,15 @@ func (n *Node) checkPeersFlag() {
 	if n.listUnknownSince == 0 {
 		n.listUnknownSince = n.Now
 	}
-	if n.Now-n.listUnknownSince > 2*leaseDuration && n.state.Index >= n.peerApplied() {
+	if n.Now-n.listUnknownSince > 2*leaseDuration && n.state.Index >= n.peers.highestApplied() {
 		n.ready.Err = errListsDisagree(n.list, n.state)
 	}
 }
 
-// peerApplied is the highest index that a member within reach has applied.
-func (n *Node) peerApplied() (index uint64) {
-	for _, p := range n.peers {
-		if n.up(p) {
+// highestApplied is the highest index that a member within reach has applied.
+func (t *peerTable) highestApplied() (index uint64) {
+	for _, p := range t.all {
+		if t.up(p) {
 			index = max(index, p.last.Applied.Index)
 		}
 	}
@@ -91,14 +91,14 @@ func (n *Node) peerApplied() (index uint64) {
 // that has been removed may never have heard of that, or of the growth, and may still run. They
 // would regroup, and lead a second group beside the true one. Only a longer --peers makes them ask
 // the others (neededWith).
-func (n *Node) outgrownBy(voters int) (outgrown Members) {
-	for _, m := range n.state.Members {
+func (t *peerTable) outgrownBy(voters int) (outgrown Members) {
+	for _, m := range t.state.Members {
 		isTooShortFor := func(list string) bool {
 			doubled := 2 * majorityOf(strings.Count(list, "="))
-			isShort := doubled < voters && doubled >= n.peerCount(m) && listNames(list, m)
-			return isShort && (n.mayHaveOlderMembers() || n.state.lacksOneOf(list))
+			isShort := doubled < voters && doubled >= t.peerCount(m) && listNames(list, m)
+			return isShort && (t.state.mayHaveOlderMembers() || t.state.lacksOneOf(list))
 		}
-		if slices.ContainsFunc(n.state.rememberedLists(), isTooShortFor) {
+		if slices.ContainsFunc(t.state.rememberedLists(), isTooShortFor) {
 			outgrown = append(outgrown, m)
 		}
 	}
@@ -125,11 +125,11 @@ func (s State) listsWithVoters() []string {
 }
 
 // peerCount is the length of a member's --peers when it was last heard, or zero if that is unknown.
-func (n *Node) peerCount(m Member) int {
-	if m.Name == n.self.Name {
-		return len(n.config.Peers)
+func (t *peerTable) peerCount(m Member) int {
+	if m.Name == t.self.Name {
+		return len(t.config.Peers)
 	}
-	if p := n.peer(m.ID()); p != nil {
+	if p := t.find(m.ID()); p != nil {
 		return p.last.PeerCount
 	}
 	return 0

@@ -28,28 +28,28 @@ const (
 // slowness is a leaky bucket of the time for which another voter would have been a better leader.
 type slowness struct{ lasted, judgedAt time.Duration }
 
-func (n *Node) hasMajorityWithin(roundTrip time.Duration) bool {
-	return n.isMajorityWith(n.otherVoters(), func(p *peer) bool {
-		return n.up(p) && n.admitted(p) && p.roundTrip < roundTrip
+func (h *health) hasMajorityWithin(roundTrip time.Duration) bool {
+	return h.peers.isMajorityWith(h.peers.otherVoters(), func(p *peer) bool {
+		return h.peers.up(p) && h.peers.admitted(p) && p.roundTrip < roundTrip
 	})
 }
 
-func (n *Node) hasPromptMajority(p *peer) bool {
-	return n.up(p) && n.admitted(p) && !p.last.LacksPromptMajority
+func (h *health) hasPromptMajority(p *peer) bool {
+	return h.peers.up(p) && h.peers.admitted(p) && !p.last.LacksPromptMajority
 }
 
 // judgeSlowness is part of every member's ticks.
 func (n *Node) judgeSlowness() {
-	n.lacksPromptMajority = n.raft != nil && !n.hasMajorityWithin(leadableRoundTrip)
+	n.health.lacksPromptMajority = n.raft != nil && !n.health.hasMajorityWithin(leadableRoundTrip)
 	if n.leading == nil {
 		return
 	}
 	s := &n.leading.slowness
 	step := min(n.Now-s.judgedAt, idleTickEvery)
 	s.judgedAt = n.Now
-	if !n.lacksPromptMajority || n.hasMajorityWithin(tooSlowRoundTrip) {
+	if !n.health.lacksPromptMajority || n.health.hasMajorityWithin(tooSlowRoundTrip) {
 		s.lasted = max(s.lasted-step/forgetSlowness, 0)
-	} else if slices.ContainsFunc(n.otherVoters(), n.hasPromptMajority) {
+	} else if slices.ContainsFunc(n.peers.otherVoters(), n.health.hasPromptMajority) {
 		s.lasted += step
 	}
 }
@@ -59,11 +59,11 @@ func (n *Node) judgeSlowness() {
 // vote, and would not get it if it lacked an entry.
 func (n *Node) handOverIfSlow() {
 	isDue := n.leading.slowness.lasted > congestedPatience-abdicateAfter
-	if !isDue || !n.lacksPromptMajority || n.raft.BasicStatus().LeadTransferee != 0 {
+	if !isDue || !n.health.lacksPromptMajority || n.raft.BasicStatus().LeadTransferee != 0 {
 		return
 	}
 	successors := n.successors()
-	if i := slices.IndexFunc(successors, n.hasPromptMajority); i >= 0 {
+	if i := slices.IndexFunc(successors, n.health.hasPromptMajority); i >= 0 {
 		n.raft.TransferLeader(uint64(successors[i].last.Voter))
 	}
 }

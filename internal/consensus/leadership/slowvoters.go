@@ -15,43 +15,41 @@ import (
 // recoverFromSlownessAfter leaves time for a regrouping to begin first.
 const recoverFromSlownessAfter = 3 * congestedPatience
 
-// outpacesVoters says that this member is such a one. Under congestion, none is.
-func (n *Node) outpacesVoters() bool {
-	if (n.raft != nil && n.hasVote(n.hardState.Voter)) || n.hearsLeader() {
-		return false
-	}
-	verified := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool {
-		return !n.up(p) || p.last.DiskState != Verified
+// outpacesVoters says that this member, which has neither a vote nor a leader, is such a one. Under
+// congestion, none is.
+func (h *health) outpacesVoters() bool {
+	verified := slices.DeleteFunc(h.peers.otherVoters(), func(p *peer) bool {
+		return !h.peers.up(p) || p.last.DiskState != Verified
 	})
 	mayLead := func(p *peer) bool { return !p.last.LacksPromptMajority }
 	isPrompt := func(m Member) bool {
-		p := n.peer(m.ID())
-		return m.Name == n.self.Name || (n.up(p) && p.roundTrip < leadableRoundTrip)
+		p := h.peers.find(m.ID())
+		return m.Name == h.peers.self.Name || (h.peers.up(p) && p.roundTrip < leadableRoundTrip)
 	}
 	// An old list may have only one voter, which cannot be far from itself.
-	return len(verified) >= max(majorityOf(len(n.members().Voters())), 2) &&
-		!slices.ContainsFunc(verified, mayLead) && n.members().CanRecoverWith(isPrompt)
+	return len(verified) >= max(majorityOf(len(h.peers.members().Voters())), 2) &&
+		!slices.ContainsFunc(verified, mayLead) && h.peers.members().CanRecoverWith(isPrompt)
 }
 
 // judgeVoters is part of every member's ticks.
-func (n *Node) judgeVoters() {
-	if !n.outpacesVoters() {
-		n.outpacedVotersFor = 0
+func (h *health) judgeVoters(votesOrIsLed bool) {
+	if votesOrIsLed || !h.outpacesVoters() {
+		h.outpacedVotersFor = 0
 	} else {
-		n.outpacedVotersFor += tickEvery
+		h.outpacedVotersFor += tickEvery
 	}
 }
 
-func (n *Node) hasOutpacedVoters(d time.Duration) bool { return n.outpacedVotersFor > d }
+func (h *health) hasOutpacedVoters(d time.Duration) bool { return h.outpacedVotersFor > d }
 
-func (n *Node) regroupingMakesPromptMajority(best *evidence) bool {
-	_, wasVoter := best.committed.Members.Voters().Find(n.id)
-	_, isVoter := best.last.Members.Voters().Find(n.id)
-	return wasVoter && isVoter && n.hasOutpacedVoters(congestedPatience)
+func (h *health) regroupingMakesPromptMajority(best *evidence) bool {
+	_, wasVoter := best.committed.Members.Voters().Find(h.peers.id)
+	_, isVoter := best.last.Members.Voters().Find(h.peers.id)
+	return wasVoter && isVoter && h.hasOutpacedVoters(congestedPatience)
 }
 
 // isOutpaced says that this leader has no lease, and is only in the way of such a member.
-func (n *Node) isOutpaced() bool {
-	outpaces := func(p *peer) bool { return p.last.OutpacesVoters && n.up(p) }
-	return slices.ContainsFunc(n.peers, outpaces) && !n.hasMajorityWithin(maxRoundTrip)
+func (h *health) isOutpaced() bool {
+	outpaces := func(p *peer) bool { return p.last.OutpacesVoters && h.peers.up(p) }
+	return slices.ContainsFunc(h.peers.all, outpaces) && !h.hasMajorityWithin(maxRoundTrip)
 }

@@ -15,32 +15,32 @@ const vouchesFor = 200 * time.Millisecond
 // vouchBy takes a message that fits a contact. One that has begun since the clock was last vouched
 // for may have begun after a rollback, so it counts only once the solitude has had its effect, or
 // the doubt has ended.
-func (n *Node) vouchBy(c *contact, echo time.Duration) {
-	if n.vouchedAt == 0 || c.since <= max(n.vouchedAt, n.unsureUntil, n.knows.asOf) {
-		n.vouchedAt = max(n.vouchedAt, min(n.Now, echo+vouchesFor))
+func (cs *contacts) vouchBy(c *contact, echo time.Duration) {
+	if cs.vouchedAt == 0 || c.since <= max(cs.vouchedAt, cs.unsureUntil, cs.knows.asOf) {
+		cs.vouchedAt = max(cs.vouchedAt, min(cs.Now, echo+vouchesFor))
 	}
 }
 
 // solitude is how long no peer has vouched for this member's clock, if that is unusually long.
-func (n *Node) solitude() time.Duration {
-	if n.vouchedAt == 0 || n.Now-n.vouchedAt <= upWithin || n.majority() == 1 {
+func (cs *contacts) solitude() time.Duration {
+	if cs.vouchedAt == 0 || cs.Now-cs.vouchedAt <= upWithin || cs.peers.majority() == 1 {
 		return 0
 	}
-	return n.Now - n.vouchedAt
+	return cs.Now - cs.vouchedAt
 }
 
 // noteSolitude must follow each step of the time, once any pause has been noted. Only an answer to
 // what this member sends afterwards renews its support.
 func (n *Node) noteSolitude() {
-	if solitude := n.solitude(); solitude > 0 {
-		n.allNaps += min(solitude, n.Now-n.unsureUntil)
+	if solitude := n.contacts.solitude(); solitude > 0 {
+		n.contacts.allNaps += min(solitude, n.Now-n.contacts.unsureUntil)
 		n.supportEnd = 0
-		n.unsureUntil = n.Now
+		n.contacts.unsureUntil = n.Now
 	}
 }
 
 // lacksCountedMajority is true of a leader that was put back, until it has learnt what it forgot.
 // Its clock may be right by then, so no frontend could tell that its grants repeat earlier ones.
 func (n *Node) lacksCountedMajority() bool {
-	return n.leading != nil && !n.isMajorityWith(n.otherVoters(), n.countsFollower)
+	return n.leading != nil && !n.peers.isMajorityWith(n.peers.otherVoters(), n.countsFollower)
 }

@@ -72,7 +72,7 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 		return
 	}
 	n.dropDoubtedWords()
-	isDoubted := !isOfContact || n.isInDoubt(p)
+	isDoubted := !isOfContact || n.contacts.isInDoubt(p)
 	if isDoubted {
 		n.lease.Copy(lease.VoterID(m.Voter), m.Lease)
 	} else {
@@ -96,7 +96,7 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 		n.promise(p, *m.Claim)
 		return
 	}
-	isBest := m.Claim.Epoch >= t.early.Epoch || n.Now-t.earlyAt > n.claimTime()
+	isBest := m.Claim.Epoch >= t.early.Epoch || n.Now-t.earlyAt > n.peers.claimTime()
 	if isBest && !n.tooSoonToPromise(p) {
 		t.early = *m.Claim
 		t.earlyFrom = p.ID()
@@ -109,15 +109,15 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 func (n *Node) tooSoonToPromise(claimant *peer) bool {
 	took := claimant.lastRoundTrip()
 	isLate := took > 2*claimant.minRoundTrip()+maxSlack
-	return isLate && n.silence(n.holderPeer()) < min(2*took, vacantAfter)
+	return isLate && n.peers.silence(n.holderPeer()) < min(2*took, vacantAfter)
 }
 
 // promise has the claimant start above the time that this member has kept. The bounds of both may
 // be out of date, if the claimant has been put back with its memory (timekeeping.go).
 func (n *Node) promise(to *peer, c Claim) {
-	promise, isMade := n.lease.Promise(c.Claim, n.belowReserve(n.keptMillis()))
+	promise, isMade := n.lease.Promise(c.Claim, n.horizon.belowReserve(n.keptMillis()))
 	if isMade {
-		n.takeover.claimAt = n.Now + n.claimTime() + n.jitter(claimSlack)
+		n.takeover.claimAt = n.Now + n.peers.claimTime() + n.jitter(claimSlack)
 		n.takeover.claimed = 0
 		n.leaseMoves++
 		n.send(to, Message{Promise: &promise})
@@ -138,7 +138,8 @@ func (n *Node) tendLease() {
 	t.suspecting = n.lease.Tenure() == nil && n.suspectsHolder()
 	isWaiting := n.Now < t.claimAt
 	if t.suspecting && t.early.Epoch != 0 && (!isWaiting || t.early.Epoch > t.claimed) {
-		if from := n.peer(t.earlyFrom); from != nil && n.Now-t.earlyAt <= n.claimTime() {
+		from := n.peers.find(t.earlyFrom)
+		if from != nil && n.Now-t.earlyAt <= n.peers.claimTime() {
 			n.promise(from, t.early)
 		}
 		t.early = Claim{}
@@ -179,10 +180,10 @@ func (n *Node) waitForFinalBounds() time.Duration {
 	isAwaited := func(p *peer) bool {
 		r := p.last.Lease
 		isOpen := r.Epoch.Era() < n.state.Era.Number && r.ClosedBy != n.state.Era.Entry
-		return n.up(p) && p.last.Fitness != Sick && r.Bound != 0 && isOpen
+		return n.peers.up(p) && p.last.Fitness != Sick && r.Bound != 0 && isOpen
 	}
-	if slices.ContainsFunc(n.peers, isAwaited) {
-		return finalBoundsWait + n.claimTime()
+	if slices.ContainsFunc(n.peers.all, isAwaited) {
+		return finalBoundsWait + n.peers.claimTime()
 	}
 	return 0
 }
@@ -205,7 +206,7 @@ func (n *Node) followHolder() {
 		t.insisted = 0
 	} else if hasMoved && t.known.Epoch.IsFirst() {
 		// The proposer's disk may be slower than this one, and a claim would make time jump.
-		t.claimAt = n.Now + vacantAfter + n.claimTime()
+		t.claimAt = n.Now + vacantAfter + n.peers.claimTime()
 		t.insisted = 0
 	}
 	if n.lease.Tenure() == nil {
@@ -228,12 +229,12 @@ func (n *Node) holderPeer() *peer {
 	if holder == 0 {
 		return nil
 	}
-	return n.peerWithVoterID(ID(holder))
+	return n.peers.withVoterID(ID(holder))
 }
 
 func (n *Node) suspectsHolder() bool {
 	holder := n.holderPeer()
-	if !n.up(holder) || n.detector.verdict == silent {
+	if !n.peers.up(holder) || n.detector.verdict == silent {
 		return true
 	}
 	silence := n.Now - n.takeover.heardAt - holder.minRoundTrip()
@@ -253,14 +254,14 @@ func (n *Node) shouldInsist() bool {
 		t.outbidAt = n.Now
 	}
 	if n.lease.Tenure() != nil {
-		return t.outbidAt != 0 && n.Now-t.outbidAt > vacantAfter+n.claimTime()
+		return t.outbidAt != 0 && n.Now-t.outbidAt > vacantAfter+n.peers.claimTime()
 	}
 	if !n.leads() {
 		return false
 	}
 	holder := n.holderPeer()
 	isDue := n.Now >= t.returnAt || (holder != nil && holder.last.Fitness == Sick)
-	return isDue && (n.fitness() != Sick || t.suspecting)
+	return isDue && (n.health.fitness() != Sick || t.suspecting)
 }
 
 // mayHoldApart says whether this member's grants could be confirmed, although it does not lead.
@@ -268,25 +269,26 @@ func (n *Node) mayHoldApart() bool { return n.Now < min(n.supportEnd, n.endApart
 
 func (n *Node) claimLease(insists bool) {
 	t := &n.takeover
-	if !n.serving() && (n.retiring || !n.mayHoldApart()) {
+	if !n.serving() && (n.health.retiring || !n.mayHoldApart()) {
 		return
 	}
-	if !n.isMajorityWith(n.otherVoters(), func(p *peer) bool { return !n.isInDoubt(p) }) {
+	counts := func(p *peer) bool { return !n.contacts.isInDoubt(p) }
+	if !n.peers.isMajorityWith(n.peers.otherVoters(), counts) {
 		return // It could count no majority of promises, and would only spoil other claims.
 	}
-	needed := t.known.Bound + n.margin()
+	needed := t.known.Bound + n.takeover.margin(n.Now)
 	if insists {
 		// The holder goes on raising the bounds until it has promised.
-		tookMillis := (n.claimTime()/2 + claimSlack).Milliseconds()
-		needed = max(needed, n.belowReserve(n.clock.Millis(n.Now)+leadMillis+tookMillis))
+		tookMillis := (n.peers.claimTime()/2 + claimSlack).Milliseconds()
+		needed = max(needed, n.horizon.belowReserve(n.clock.Millis(n.Now)+leadMillis+tookMillis))
 	}
-	claim, isMade := n.lease.Claim(n.rank(), n.wantedLimit(needed))
+	claim, isMade := n.lease.Claim(n.health.rank(n.holderPeer()), n.wantedLimit(needed))
 	if !isMade {
 		return
 	}
 	t.claimed = claim.Epoch
 	t.claimedAt = n.Now
-	t.claimAt = n.Now + n.claimTime()<<min(t.tries, maxClaimDoublings) + n.jitter(claimSlack)
+	t.claimAt = n.Now + n.peers.claimTime()<<min(t.tries, maxClaimDoublings) + n.jitter(claimSlack)
 	t.tries++
 	n.leaseMoves++
 	if insists && n.serving() {
@@ -303,22 +305,24 @@ func (n *Node) expectsLease() bool {
 
 // rank prefers the fittest member. Among equals it prefers the better zone, then the one nearest to
 // the holder, which suspects first and is nearest to the holder's gateways, and then by name.
-func (n *Node) rank() lease.Rank {
+func (h *health) rank(holder *peer) lease.Rank {
 	const worst = 7
 	distance := worst
-	if holder := n.holderPeer(); holder != nil {
+	if holder != nil {
 		distance = min(bits.Len64(uint64(holder.minRoundTrip()/(4*time.Millisecond))), worst)
 	}
-	distance = n.distanceByZone(distance, worst)
-	place := slices.IndexFunc(n.state.Members, func(m Member) bool { return m.Name == n.self.Name })
-	return lease.Rank(int(Sick-n.fitness())<<6 | (worst-distance)<<3 | (worst-place)&worst)
+	distance = h.distanceByZone(distance, worst)
+	place := slices.IndexFunc(h.state.Members, func(m Member) bool {
+		return m.Name == h.peers.self.Name
+	})
+	return lease.Rank(int(Sick-h.fitness())<<6 | (worst-distance)<<3 | (worst-place)&worst)
 }
 
 // claimTime is long enough for a claim to win, and for the others to hear of that.
-func (n *Node) claimTime() time.Duration {
+func (t *peerTable) claimTime() time.Duration {
 	var slowest time.Duration
-	for _, p := range n.peers {
-		if n.up(p) {
+	for _, p := range t.all {
+		if t.up(p) {
 			slowest = max(slowest, p.minRoundTrip())
 		}
 	}

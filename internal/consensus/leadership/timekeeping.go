@@ -106,7 +106,7 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 	if m.ClockMillis != 0 && n.learnFromLeader(p, m) && !awaitsWallClocks {
 		// A pause may be a clock that was set after a rollback. Only an answer to what this member
 		// has sent since then is sure to be younger than that, and to tell the present time.
-		if m.Echo >= n.unsureUntil {
+		if m.Echo >= n.contacts.unsureUntil {
 			n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 			m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
 			n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
@@ -126,7 +126,7 @@ func (n *Node) ageOfReading(h Header, roundTrip time.Duration) int64 {
 // renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so
 // they must lapse too once no majority follows it, even if it has slept through its own end.
 func (n *Node) renewOwnSupport() {
-	if n.serving() && !n.awaitsWallClocks() && n.followedAt() >= n.unsureUntil {
+	if n.serving() && !n.awaitsWallClocks() && n.followedAt() >= n.contacts.unsureUntil {
 		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
 	}
 }
@@ -150,16 +150,16 @@ func (n *Node) hearKeptTime(p *peer, h Header) {
 // the voters that have answered it since a moment. It returns false if those are no majority.
 func (n *Node) neededStep(since time.Duration) (millis int64, known bool) {
 	steps := []int64{0}
-	for _, p := range n.otherVoters() {
+	for _, p := range n.peers.otherVoters() {
 		if p.confirmedTerm == n.leading.term && p.confirmed >= since {
 			steps = append(steps, p.dispute.aheadMillis)
 		}
 	}
-	if len(steps) < n.majority() {
+	if len(steps) < n.peers.majority() {
 		return 0, false
 	}
 	slices.Sort(steps)
-	return steps[n.majority()-1], true
+	return steps[n.peers.majority()-1], true
 }
 
 // overrules says whether a peer is ahead, and a majority has agreed with the leader since then.
@@ -173,10 +173,12 @@ func (n *Node) overrules(p *peer) bool {
 
 // isDisputed says whether a peer is ahead of the leader, and has not been overruled.
 func (n *Node) isDisputed(p *peer) bool {
-	return p.dispute.aheadMillis != 0 && n.up(p) && !n.overrules(p)
+	return p.dispute.aheadMillis != 0 && n.peers.up(p) && !n.overrules(p)
 }
 
-func (n *Node) clockIsDisputed() bool { return slices.ContainsFunc(n.otherVoters(), n.isDisputed) }
+func (n *Node) clockIsDisputed() bool {
+	return slices.ContainsFunc(n.peers.otherVoters(), n.isDisputed)
+}
 
 // judgeClocks takes the time of the members that are ahead, once it is clear that this leader has
 // no majority without them. The others have upWithin to answer, since this leader's memory of them
@@ -188,7 +190,7 @@ func (n *Node) judgeClocks() {
 	if n.leading == nil {
 		return
 	}
-	for _, p := range n.otherVoters() {
+	for _, p := range n.peers.otherVoters() {
 		if !n.isDisputed(p) || n.Now-p.dispute.since < upWithin {
 			continue
 		}
@@ -200,8 +202,8 @@ func (n *Node) judgeClocks() {
 		n.ready.SteppedMillis = step
 		// Its replies now tell the right time, but it has yet to learn what it has forgotten.
 		n.supportEnd = 0
-		isSilent := func(p *peer) bool { return !n.up(p) }
-		n.enterFloorTerm(n.floorMillis(slices.DeleteFunc(n.otherVoters(), isSilent)))
+		isSilent := func(p *peer) bool { return !n.peers.up(p) }
+		n.enterFloorTerm(n.floorMillis(slices.DeleteFunc(n.peers.otherVoters(), isSilent)))
 		return
 	}
 }

@@ -27,20 +27,20 @@ type callability struct {
 // ObserveCalls takes the names of all the members to which this one's calls keep failing.
 func (n *Node) ObserveCalls(t Time, failing []string) {
 	n.advanceTime(t)
-	n.calls.cannotCall = failing
+	n.health.calls.cannotCall = failing
 }
 
-func (n *Node) isUncallable() bool {
-	if !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.last.CallsFail }) {
+func (h *health) isUncallable() bool {
+	if !slices.ContainsFunc(h.peers.all, func(p *peer) bool { return p.last.CallsFail }) {
 		return false // This runs for every message, so the usual case is kept cheap.
 	}
-	if n.hasBacklog || n.needsCongestedVoters() {
+	if h.hasBacklog || h.needsCongestedVoters() {
 		return false // The calls wait behind a crowd, which would follow the lead.
 	}
 	heard := 0
 	complaining := 0
-	for _, p := range n.peers {
-		if m, listed := n.members().Find(p.ID()); !listed || m.Learner || !n.up(p) {
+	for _, p := range h.peers.all {
+		if m, listed := h.peers.members().Find(p.ID()); !listed || m.Learner || !h.peers.up(p) {
 			continue
 		}
 		heard++
@@ -59,12 +59,12 @@ func (n *Node) callableSuccessors() []*peer {
 
 // handOverIfUncallable is part of each of the leader's ticks.
 func (n *Node) handOverIfUncallable() {
-	if !n.isUncallable() || len(n.callableSuccessors()) == 0 {
-		n.calls.handingOverSince = 0
+	if !n.health.isUncallable() || len(n.callableSuccessors()) == 0 {
+		n.health.calls.handingOverSince = 0
 		return
 	}
-	if n.calls.handingOverSince < n.leading.electedAt {
-		n.calls.handingOverSince = n.Now
+	if n.health.calls.handingOverSince < n.leading.electedAt {
+		n.health.calls.handingOverSince = n.Now
 	}
 	if n.raft.BasicStatus().LeadTransferee == 0 {
 		n.raft.TransferLeader(uint64(n.callableSuccessors()[0].last.Voter))
@@ -74,7 +74,7 @@ func (n *Node) handOverIfUncallable() {
 // mustAbdicate says that the handover has not come about, and that members which can be called are
 // a majority without this one.
 func (n *Node) mustAbdicate() bool {
-	since := n.calls.handingOverSince
+	since := n.health.calls.handingOverSince
 	return since != 0 && since >= n.leading.electedAt && n.Now-since > abdicateAfter &&
-		len(n.callableSuccessors()) >= n.majority()
+		len(n.callableSuccessors()) >= n.peers.majority()
 }

@@ -35,11 +35,11 @@ func UnprovenIn(records map[string][]byte) (mark Unproven, found bool) {
 	return *decoded, true
 }
 
-func (n *Node) isUnproven() bool { return n.state.Records[UnprovenKey] != nil }
+func (s *State) isUnproven() bool { return s.Records[UnprovenKey] != nil }
 
 // markUnproven has this term's first ceiling carry the mark.
 func (n *Node) markUnproven(hasLostTime bool) {
-	if n.horizon() == nil {
+	if n.horizon.current() == nil {
 		return
 	}
 	mark, _ := UnprovenIn(n.state.Records)

@@ -26,19 +26,19 @@ type leaderZones struct {
 	order  zone.Order
 }
 
-func (n *Node) preferredZones() zone.Order {
-	if record := n.state.Records[LeaderZonesKey]; string(record) != n.leaderZones.record {
-		n.leaderZones = leaderZones{string(record), n.state.LeaderZones()}
+func (h *health) preferredZones() zone.Order {
+	if record := h.state.Records[LeaderZonesKey]; string(record) != h.leaderZones.record {
+		h.leaderZones = leaderZones{string(record), h.state.LeaderZones()}
 	}
-	return n.leaderZones.order
+	return h.leaderZones.order
 }
 
 // zoneOf is the zone that a member has last said that it is in.
-func (n *Node) zoneOf(m Member) zone.Name {
-	if m.Name == n.self.Name {
-		return n.config.Zone
+func (t *peerTable) zoneOf(m Member) zone.Name {
+	if m.Name == t.self.Name {
+		return t.config.Zone
 	}
-	if p := n.peer(m.ID()); p != nil {
+	if p := t.find(m.ID()); p != nil {
 		return p.last.Zone
 	}
 	return ""
@@ -46,36 +46,36 @@ func (n *Node) zoneOf(m Member) zone.Name {
 
 // zoneFitness is the best fitness that this member's zone allows it. So a member in an unlisted
 // zone comes after one that has just started, but before one whose disk is slow.
-func (n *Node) zoneFitness() Fitness {
-	if n.preferredZones().Shuns(n.config.Zone) {
+func (h *health) zoneFitness() Fitness {
+	if h.preferredZones().Shuns(h.zone) {
 		return Unsettled
 	}
 	return Fit
 }
 
 // compareZones is negative if a is the better zone for a leader, and positive if b is.
-func (n *Node) compareZones(a, b zone.Name) int {
-	order := n.preferredZones()
+func (h *health) compareZones(a, b zone.Name) int {
+	order := h.preferredZones()
 	return cmp.Compare(order.Rank(a), order.Rank(b))
 }
 
 // distanceByZone replaces a claimant's distance from the holder, which is from 0 to worst. Listed
 // zones take the lower half of that range, and the other zones the upper half.
-func (n *Node) distanceByZone(distance, worst int) int {
-	order := n.preferredZones()
+func (h *health) distanceByZone(distance, worst int) int {
+	order := h.preferredZones()
 	switch {
 	case len(order) == 0:
 		return distance
-	case order.Shuns(n.config.Zone):
+	case order.Shuns(h.zone):
 		return min(worst/2+1+distance, worst)
 	}
-	return min(order.Rank(n.config.Zone), worst/2)
+	return min(order.Rank(h.zone), worst/2)
 }
 
 // isLostWithLeader says that a peer is in the suspected leader's zone, and has missed a ping too.
 // The whole zone has then probably failed, and an election should not wait for that peer's turn.
 func (n *Node) isLostWithLeader(p *peer) bool {
-	leader := n.peer(n.election.leader)
+	leader := n.peers.find(n.election.leader)
 	isBesideLeader := leader != nil && p.last.Zone != "" && p.last.Zone == leader.last.Zone
-	return isBesideLeader && !n.idle() && n.silence(p) > pingEvery*3/2
+	return isBesideLeader && !n.idle() && n.peers.silence(p) > pingEvery*3/2
 }

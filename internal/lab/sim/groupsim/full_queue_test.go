@@ -156,5 +156,5 @@ func TestThePatienceWithCongestionIsNeeded(t *testing.T) {
 	caught(gaps, term, "canvass.go", "wait = congestedPatience", "wait = 0")
 	caught(gaps, term, "node.go", "n.tickRaft()", "n.raft.Tick()")
 	caught("TestARegroupingOutlasts", "has not rejoined", "regroup.go",
-		"n.silence(p) > withdrawAfter", "!n.up(p)")
+		"n.peers.silence(p) > withdrawAfter", "!n.peers.up(p)")
 }

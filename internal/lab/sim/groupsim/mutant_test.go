@@ -92,8 +92,8 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		"holding the lease above the durable ceiling": {
 			[]mutant.Edit{{
 				File: leadership + "horizon.go",
-				Old:  "	return n.state.Ceiling\n",
-				New:  "return n.state.Ceiling + timestamp.At(10_000)\n",
+				Old:  "	return w.state.Ceiling\n",
+				New:  "return w.state.Ceiling + timestamp.At(10_000)\n",
 			}},
 			"TestSlowOrHungFollowerDisks",
 			"above the committed ceiling",

@@ -114,7 +114,7 @@ func TestTheRulesForASlowLeaderAreNeeded(t *testing.T) {
 	const givesWay = "TestASlowLeaderGivesWay/3-600ms"
 	caught(givesWay, "not replaced", "slowleader.go", "s.lasted += step", "s.lasted = 0")
 	caught(givesWay, "not replaced", "congestion.go",
-		"n.ran()-p.contact.renewedAt > congestedPatience", "false")
+		"ran-p.contact.renewedAt > congestedPatience", "false")
 	caught("TestALeaderStaysIfAllLinks", "cost a term", "slowleader.go",
 		" && !p.last.LacksPromptMajority", "")
 }

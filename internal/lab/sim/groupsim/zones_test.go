@@ -154,18 +154,18 @@ func TestEachLapseInTheOrderOfZonesIsCaught(t *testing.T) {
 	for name, c := range map[string]struct{ file, old, edited, by, says string }{
 		"elections": {"election.go", "byZone != 0 {", "false {", "five,_killed", "another zone"},
 		"claims": {
-			"takeover.go", "distance = n.distanceByZone(distance, worst)", "",
+			"takeover.go", "distance = h.distanceByZone(distance, worst)", "",
 			"five,_killed", "another zone",
 		},
 		"handovers": {
-			"leader.go", "n.compareZones(a.last.Zone, b.last.Zone),", "",
+			"leader.go", "n.health.compareZones(a.last.Zone, b.last.Zone),", "",
 			"five,_stopped", "another zone",
 		},
 		"a new member after an unlisted zone": {
 			"zones.go", "return Unsettled", "return Fit", "three,_west_is_new", "another zone",
 		},
 		"waiting for the lost zone": {
-			"election.go", " && !n.isLostWithLeader(p)", "", "five,_east_is_lost", "slower",
+			"election.go", "!n.isLostWithLeader(p)", "true", "five,_east_is_lost", "slower",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
