@@ -1,6 +1,10 @@
 package leadership
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
+)
 
 // A follower has two ways to find that its leader has failed. Missing heartbeats show it within 120
 // to 240 ms (election.go), which is enough for a group that nobody is waiting for. While gateways
@@ -94,7 +98,7 @@ type doubt struct {
 
 // detector times how long the leader has left this member's polls unanswered.
 type detector struct {
-	polls Polls
+	polls quorum.Polls
 	// since is when the present wait began, or zero if the leader owes no answer. waited is the
 	// length of that wait, without the pauses of this process.
 	since, waited time.Duration
@@ -131,7 +135,7 @@ func newDetector(now time.Duration) detector {
 
 // ObservePolls tells the node how its frontend's polls of the leader are doing. Call it before each
 // Tick, and whenever a poll leaves while an earlier one is overdue.
-func (n *Node) ObservePolls(t Time, polls Polls) {
+func (n *Node) ObservePolls(t Time, polls quorum.Polls) {
 	n.advanceTime(t)
 	n.detector.polls = polls
 	n.react()

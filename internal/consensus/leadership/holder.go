@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/lease"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -87,31 +88,31 @@ func (n *Node) used() timestamp.Timestamp {
 }
 
 // standingInEpoch is this member's part in the quorum checks for timestamps, under the lease.
-func (n *Node) standingInEpoch(inTerm standing) (s standing) {
+func (n *Node) standingInEpoch(inTerm quorum.Standing) (s quorum.Standing) {
 	shown, counts := n.lease.Shown()
-	s.reply = PollReply{
+	s.Reply = quorum.PollReply{
 		Cluster: n.state.Cluster,
 		Fence:   Fence{Generation: n.state.Generation, Term: uint64(shown)},
 	}
 	if counts {
-		s.reply.From = n.hardState.Voter
+		s.Reply.From = n.hardState.Voter
 	}
 	if n.state.ActiveFormatLevel() < leaseLevel {
 		// The first era may never be committed, so a deposed leader must still be refused.
-		s.reply.Fence.Term = max(uint64(shown), n.hardState.Term)
+		s.Reply.Fence.Term = max(uint64(shown), n.hardState.Term)
 	}
 	if report := n.lease.Report(n.Now); report.Epoch == shown && n.lease.Tenure() == nil {
-		s.reply.LeaderClock = report.HolderClock
+		s.Reply.LeaderClock = report.HolderClock
 	}
-	s.supportEnd = inTerm.supportEnd
+	s.SupportEnd = inTerm.SupportEnd
 	if n.lease.Tenure() == nil {
 		return s
 	}
-	s.serves = true
-	s.reply.Voters = n.votersOfGrant(n.state.Members)
-	s.leaseEnd = inTerm.leaseEnd
+	s.Serves = true
+	s.Reply.Voters = n.votersOfGrant(n.state.Members)
+	s.LeaseEnd = inTerm.LeaseEnd
 	if n.holdsApart() {
-		s.leaseEnd = n.peers.heardByMajorityAt() + leaseDuration
+		s.LeaseEnd = n.peers.heardByMajorityAt() + leaseDuration
 	}
 	return s
 }

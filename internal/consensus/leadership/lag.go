@@ -1,6 +1,10 @@
 package leadership
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
+)
 
 // A leader behind a full queue, such as that of a link whose rate is capped, is never silent. Its
 // answers keep coming, and each is late by the length of the queue. A leader with a bad link
@@ -44,7 +48,7 @@ type lag struct {
 }
 
 // look says whether the leader should be replaced, because its answers are too late.
-func (l *lag) look(now time.Duration, polls Polls) (failed bool) {
+func (l *lag) look(now time.Duration, polls quorum.Polls) (failed bool) {
 	step := min(now-l.lookedAt, longestStep)
 	l.lookedAt = now
 	if polls.Fence != l.fence {

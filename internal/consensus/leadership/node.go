@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/lease"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -44,7 +45,7 @@ type Ready struct {
 	// ServingState must be visible to frontends before any message leaves. Otherwise this member
 	// could vote in a new term while its poll replies still name the old one, and so help a deposed
 	// leader through a quorum check.
-	ServingState *ServingState
+	ServingState *quorum.ServingState
 	// Write, if set, must be made durable. No other write is asked for until Stored is called.
 	Write    *Write
 	Messages []Message
@@ -150,7 +151,7 @@ type Node struct {
 	refusals       refusals
 
 	ready        Ready
-	servingState *ServingState
+	servingState *quorum.ServingState
 }
 
 const (

@@ -1,11 +1,9 @@
 package leadership
 
-import "errors"
+import "github.com/ledgerline/meridian/internal/consensus/quorum"
 
 // ErrTooOld follows the name of a server that does not read the format of Config.OldestPeerLevel.
-var ErrTooOld = errors.New("runs release 0.1.1 or an earlier one, which cannot run beside " +
-	"this one: upgrade through 0.2.0 and finalize, or stop every server and then run the newer " +
-	"version on each (see docs/upgrading.md)")
+var ErrTooOld = quorum.ErrTooOld
 
 // smallListsLevel is the format level from which every member knows smalllists.go.
 const smallListsLevel = 2

@@ -12,15 +12,14 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/lease"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
-// MaxMembers allows a group of five to add a successor before it removes a member, with one to
-// spare.
-const MaxMembers = 7
+// MaxMembers is the size of the largest group.
+const MaxMembers = quorum.MaxMembers
 
-// ID identifies either a member or a process. A member's ID is a hash of its name (IDOf). A voter
-// ID is the random identity under which one process takes part in Raft and in quorum checks.
-type ID uint64
+// ID identifies either a member, by a hash of its name (IDOf), or a process, as its voter ID.
+type ID = quorum.ID
 
 // IDOf hashes a member's name. It never returns zero, or one of the values that Raft reserves.
 func IDOf(name string) ID {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 const (
@@ -17,8 +17,8 @@ const (
 // Handover is a leader's announcement that it is handing leadership over, and why.
 type Handover struct {
 	// Fence is that of the term that is to end, and Serial counts its author's handovers.
-	Fence  leadership.Fence `json:"fence"`
-	Serial int              `json:"serial"`
+	Fence  quorum.Fence `json:"fence"`
+	Serial int          `json:"serial"`
 	// To is empty if any member will do.
 	To     string `json:"to,omitempty"`
 	Reason string `json:"reason"`
@@ -52,7 +52,7 @@ const (
 // history remembers the last change of leader, and the last handover that was announced.
 type history struct {
 	leader, previous     string
-	fence, previousFence leadership.Fence
+	fence, previousFence quorum.Fence
 	changedAt            time.Duration
 	// wasSick is what the present leader last said of itself, and previousWasSick the one before.
 	wasSick, previousWasSick bool

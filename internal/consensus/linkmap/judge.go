@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/zone"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 const (
@@ -52,7 +52,7 @@ const (
 type Group struct {
 	// Self and Leader are names. Leader is empty while none is known.
 	Self, Leader string
-	Fence        leadership.Fence
+	Fence        quorum.Fence
 	Members      Members
 	// Preferred names the member that the operator wants to lead, if any.
 	Preferred string

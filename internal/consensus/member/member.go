@@ -26,6 +26,7 @@ import (
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/frontend"
@@ -90,7 +91,7 @@ type Member struct {
 	// overdue wakes the loop when the frontend's polls are unanswered.
 	overdue chan struct{}
 
-	servingState atomic.Pointer[leadership.ServingState]
+	servingState atomic.Pointer[quorum.ServingState]
 	published    atomic.Pointer[published]
 	links        links
 	secrets      atomic.Pointer[[]*trust.Secret]
@@ -153,7 +154,7 @@ func Start(config Config) (_ *Member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.servingState.Store(new(leadership.ServingState))
+	m.servingState.Store(new(quorum.ServingState))
 	m.published.Store(&published{
 		state:  m.node.State(),
 		status: m.node.Status(),
@@ -205,7 +206,7 @@ func (m *Member) do(event func(leadership.Time)) {
 // run is the member's loop.
 func (m *Member) run(ctx context.Context) {
 	defer close(m.stopped)
-	defer m.publish(new(leadership.ServingState), nil)
+	defer m.publish(new(quorum.ServingState), nil)
 	timer := time.NewTimer(0)
 	housekeeping := time.NewTicker(housekeepingEvery)
 	defer housekeeping.Stop()
@@ -291,9 +292,9 @@ func (m *Member) store(ctx context.Context) {
 
 // publish shows the node's state to other goroutines. It begins or ends the Term if leadership has
 // changed, and wakes those that wait for a command or for a change.
-func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
+func (m *Member) publish(serving *quorum.ServingState, applied []uint64) {
 	before := m.servingState.Swap(serving)
-	if serving.LeaseMoves() > before.LeaseMoves() {
+	if serving.LeaseMoves > before.LeaseMoves {
 		m.frontend.LeaseMoved()
 		logTakeover(before, serving)
 	}
@@ -306,7 +307,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	}
 	ended := old.term != nil && v.term == nil
 	if v.term == nil && serving.Leads() {
-		v.term = newTerm(m, serving.Fence(), max(v.state.LastID(), serving.IDFloor()))
+		v.term = newTerm(m, serving.Fence(), max(v.state.LastID(), serving.IDFloor))
 	}
 	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
 		v.status.DiskState != old.status.DiskState ||
@@ -351,7 +352,7 @@ func logDelayedVote(last string, s Status) string {
 	return delaying
 }
 
-func logTakeover(before, after *leadership.ServingState) {
+func logTakeover(before, after *quorum.ServingState) {
 	_, granted := before.Grants()
 	_, grants := after.Grants()
 	if grants && !granted && !after.Leads() {
@@ -454,7 +455,7 @@ func (m *Member) PollsOverdue() {
 }
 
 // ServingState is what the frontend answers polls from.
-func (m *Member) ServingState() *leadership.ServingState { return m.servingState.Load() }
+func (m *Member) ServingState() *quorum.ServingState { return m.servingState.Load() }
 
 // Status is this member's view of the group. The caller must not change it.
 func (m *Member) Status() Status { return m.published.Load().status }

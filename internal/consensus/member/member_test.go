@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/tso/frontend"
@@ -42,7 +43,7 @@ func TestANewTermIsShownToFrontendsBeforeAnythingLeaves(t *testing.T) {
 		frontend: new(frontend.Frontend),
 	}
 	m.node = onlyVoter(t, m.time())
-	m.servingState.Store(new(leadership.ServingState))
+	m.servingState.Store(new(quorum.ServingState))
 	m.published.Store(&published{next: make(chan struct{})})
 	ctx, stop := context.WithCancel(t.Context())
 	go m.run(ctx)

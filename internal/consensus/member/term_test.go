@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -40,7 +41,7 @@ func (endsLate) Err() error { return context.Canceled }
 func TestConfirmRefusesASuccessorsGrant(t *testing.T) {
 	successor := leadAlone(t)
 	unaware := &Member{config: successor.member.config, frontend: successor.member.frontend}
-	unaware.servingState.Store(new(leadership.ServingState))
+	unaware.servingState.Store(new(quorum.ServingState))
 	fence := successor.Fence()
 	fence.Term--
 	deposed := newTerm(unaware, fence, 0)

@@ -47,7 +47,7 @@ func UsualToMajority(links []Link, isMember bool) time.Duration {
 	if isMember {
 		trips = append(trips, 0)
 	}
-	majority := (len(trips)+len(links))/2 + 1
+	majority := majorityOf(len(trips) + len(links))
 	for _, l := range links {
 		if l.Usual > 0 && l.Silent <= outageAfter {
 			trips = append(trips, l.Usual)

@@ -3,8 +3,6 @@ package quorum
 import (
 	"slices"
 	"time"
-
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 const (
@@ -69,7 +67,7 @@ type Host[T any] interface {
 	// Wanted says whether anyone still waits for a check.
 	Wanted(origin *T) bool
 	// Settle takes a grant that a majority has confirmed. It is called at most once for each check.
-	Settle(origin *T, grant *leadership.PollReply)
+	Settle(origin *T, grant *PollReply)
 }
 
 // poll is what was sent under one serial: the first poll of a check, its second poll, a detour, or
@@ -92,7 +90,7 @@ type poll[T any] struct {
 	// detourTook is how long a detour took to settle the check. It is set until the direct replies
 	// have caught up, which shows whether the detour was really faster.
 	detourTook time.Duration
-	tally      leadership.QuorumTally
+	tally      Tally
 }
 
 // Poller makes the quorum checks of one loop of a frontend. It is not safe for concurrent use.
@@ -110,11 +108,11 @@ type Poller[T any] struct {
 
 	// granter is the member that gave the last grant directly, and grant is that grant.
 	granter string
-	grant   leadership.PollReply
+	grant   PollReply
 	// newestFence is that of the latest leader that has answered a check or a probe.
-	newestFence leadership.Fence
+	newestFence Fence
 	// newestShown is the latest in any reply, with a grant or without.
-	newestShown leadership.Fence
+	newestShown Fence
 	// took and deviation are EWMAs of how long checks took to settle, and of how much that varied.
 	took, deviation time.Duration
 
@@ -205,7 +203,7 @@ func (p *Poller[T]) next(now time.Duration, check uint64) *poll[T] {
 // not know who leads. There is one shortcut. In a group of three, a follower and the leader are a
 // majority, so a follower's frontend polls only the member that gave the last grant. A retry polls
 // everyone again.
-func (p *Poller[T]) Start(now time.Duration, check Check[T], own *leadership.PollReply) {
+func (p *Poller[T]) Start(now time.Duration, check Check[T], own *PollReply) {
 	c := p.next(now, p.serial+1) // A check is named by the serial of its first poll.
 	c.Check = check
 	c.settled = false
@@ -257,7 +255,7 @@ func (p *Poller[T]) sendDetour(now time.Duration, c *poll[T], late bool) {
 // or its first grant. Open checks should then be made again at once, since a slow old leader may
 // have stretched their timeouts.
 func (p *Poller[T]) Reply(
-	now time.Duration, member string, serial uint64, v *leadership.PollReply,
+	now time.Duration, member string, serial uint64, v *PollReply,
 ) (newLeader bool) {
 	poll := p.lookUp(serial)
 	index, l := p.find(member)
@@ -285,7 +283,7 @@ func (p *Poller[T]) Reply(
 // LeaseMoved says that the frontend's own member has claimed, promised or won the timestamp lease.
 // The next checks poll everyone. own makes that member's reply, which open checks take once more if
 // it is now a grant.
-func (p *Poller[T]) LeaseMoved(now time.Duration, own func(count uint32) leadership.PollReply) {
+func (p *Poller[T]) LeaseMoved(now time.Duration, own func(count uint32) PollReply) {
 	p.granter = ""
 	for serial := max(p.serial, window) - window + 1; serial <= p.serial; serial++ {
 		c := p.lookUp(serial)
@@ -303,7 +301,7 @@ func (p *Poller[T]) LeaseMoved(now time.Duration, own func(count uint32) leaders
 // count adds a reply to a check's tally, and settles the check if that completes a majority. If a
 // detour has settled it already, a majority that comes only just later shows that the detour gained
 // nothing.
-func (p *Poller[T]) count(now time.Duration, c *poll[T], member string, v *leadership.PollReply) {
+func (p *Poller[T]) count(now time.Duration, c *poll[T], member string, v *PollReply) {
 	if c.settled && c.detourTook == 0 {
 		return
 	}
@@ -327,7 +325,7 @@ func (p *Poller[T]) count(now time.Duration, c *poll[T], member string, v *leade
 
 // Result takes the grant with which a helper answers a detour.
 func (p *Poller[T]) Result(
-	now time.Duration, member string, serial uint64, v *leadership.PollReply,
+	now time.Duration, member string, serial uint64, v *PollReply,
 ) {
 	detour := p.lookUp(serial)
 	if detour == nil || detour.helper != member || !v.Granted {
@@ -342,7 +340,7 @@ func (p *Poller[T]) Result(
 	p.settle(now, c, v)
 }
 
-func (p *Poller[T]) settle(now time.Duration, c *poll[T], grant *leadership.PollReply) {
+func (p *Poller[T]) settle(now time.Duration, c *poll[T], grant *PollReply) {
 	c.settled = true
 	p.detours.tries = 0
 	// One stall must not look like a long link, or the next loss would be noticed late.

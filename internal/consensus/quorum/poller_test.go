@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 const (
@@ -84,14 +83,14 @@ func (w *world) post(from, to string, deliver func()) {
 	}
 }
 
-func (n *node) vouch(count uint32) *leadership.PollReply {
-	v := &leadership.PollReply{From: leadership.ID(n.name[0]), Cluster: 1}
+func (n *node) vouch(count uint32) *PollReply {
+	v := &PollReply{From: ID(n.name[0]), Cluster: 1}
 	v.Fence.Term = 1
 	if n.name == "a" {
 		n.w.issued += timestamp.Timestamp(count)
 		v.Granted = true
 		v.Last = n.w.issued
-		v.Voters = leadership.Voters{'a', 'b', 'c'}
+		v.Voters = Voters{'a', 'b', 'c'}
 	}
 	return v
 }
@@ -113,7 +112,7 @@ func (n *node) Send(member string, m Message) {
 
 func (n *node) Wanted(o *origin) bool { return o.request == nil || !o.request.answered }
 
-func (n *node) Settle(o *origin, grant *leadership.PollReply) {
+func (n *node) Settle(o *origin, grant *PollReply) {
 	w := n.w
 	if o.request == nil {
 		to := w.nodes[o.from]

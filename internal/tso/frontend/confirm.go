@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
@@ -15,16 +14,16 @@ import (
 // knows that it had not been replaced by then. This is Raft's ReadIndex.
 //
 // A leader of release 0.1.1 is never confirmed by it.
-func (fe *Frontend) ConfirmTerm(ctx context.Context) (leadership.Fence, error) {
+func (fe *Frontend) ConfirmTerm(ctx context.Context) (quorum.Fence, error) {
 	answer := make(awaited, 1)
 	if !fe.loops[0].inbox.post(event{requester: requester{waiter: answer}, isTermCheck: true}) {
-		return leadership.Fence{}, ErrNoLeader
+		return quorum.Fence{}, ErrNoLeader
 	}
 	select {
 	case a := <-answer:
 		return a.fence, a.err
 	case <-ctx.Done():
-		return leadership.Fence{}, ctx.Err()
+		return quorum.Fence{}, ctx.Err()
 	}
 }
 
@@ -46,7 +45,7 @@ func (l *loop) pollForTerms() {
 	for due, ok := l.terms.Next(l.now); ok; due, ok = l.terms.Next(l.now) {
 		l.check(quorum.Check[origin]{
 			Origin: origin{serial: due.Serial, isTermCheck: true},
-			Count:  leadership.TermCheck,
+			Count:  quorum.TermCheck,
 			Late:   due.Retries > 0,
 		})
 	}
@@ -61,7 +60,7 @@ func (q termQueue) dueAt(at time.Duration, limited bool) (time.Duration, bool) {
 	return at, limited
 }
 
-func (q termQueue) settle(now time.Duration, serial uint64, fence leadership.Fence) {
+func (q termQueue) settle(now time.Duration, serial uint64, fence quorum.Fence) {
 	q.Answer(now, serial, 0, func(who *requester, _ timestamp.Timestamp) {
 		who.waiter.Answer(0, fence, nil)
 	})
@@ -69,7 +68,7 @@ func (q termQueue) settle(now time.Duration, serial uint64, fence leadership.Fen
 
 // ConfirmLeader answers "who grants timestamps now?". It is the quorum check of a request for
 // timestamps, for a count of zero, so it shares its poll with whatever requests are waiting.
-func (fe *Frontend) ConfirmLeader(ctx context.Context) (leadership.Fence, error) {
+func (fe *Frontend) ConfirmLeader(ctx context.Context) (quorum.Fence, error) {
 	_, fence, err := fe.Take(ctx, 0)
 	return fence, err
 }
@@ -82,4 +81,4 @@ func (fe *Frontend) probeLeader() { fe.Ask(0, ignoredAnswer{}) }
 // ignoredAnswer is a Waiter that wants no answer.
 type ignoredAnswer struct{}
 
-func (ignoredAnswer) Answer(timestamp.Timestamp, leadership.Fence, error) {}
+func (ignoredAnswer) Answer(timestamp.Timestamp, quorum.Fence, error) {}

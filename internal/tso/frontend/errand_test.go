@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/tso/udp"
@@ -23,13 +23,13 @@ import (
 // idleMember belongs to a cluster, and does nothing else.
 type idleMember struct{}
 
-func (idleMember) ServingState() *leadership.ServingState { return new(leadership.ServingState) }
-func (idleMember) ClusterID() uint64                      { return 1 }
-func (idleMember) Addrs() []string                        { return nil }
-func (idleMember) PollsOverdue()                          {}
-func (idleMember) Deliver([]byte)                         {}
-func (idleMember) TakeReport(linkmap.Report, bool) bool   { return false }
-func (idleMember) Announcement() *linkmap.Handover        { return nil }
+func (idleMember) ServingState() *quorum.ServingState   { return new(quorum.ServingState) }
+func (idleMember) ClusterID() uint64                    { return 1 }
+func (idleMember) Addrs() []string                      { return nil }
+func (idleMember) PollsOverdue()                        {}
+func (idleMember) Deliver([]byte)                       {}
+func (idleMember) TakeReport(linkmap.Report, bool) bool { return false }
+func (idleMember) Announcement() *linkmap.Handover      { return nil }
 
 // errandRig is a real frontend with one session, whose datagrams a test can tamper with.
 type errandRig struct {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
@@ -41,7 +41,7 @@ type event struct {
 
 	link   *fastlane.Link
 	serial uint64
-	reply  *leadership.PollReply
+	reply  *quorum.PollReply
 }
 
 // post returns false if the inbox is full or closed.

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
@@ -73,9 +73,9 @@ type loop struct {
 	checker checker
 	// reply is the one that is being taken. A local variable would escape to the heap, and a loop
 	// that allocates is made to help the garbage collector, or to wait for it.
-	reply leadership.PollReply
+	reply quorum.PollReply
 	// grant is the last one that was split among requests.
-	grant   leadership.PollReply
+	grant   quorum.PollReply
 	scratch [fastlane.MaxDatagram]byte
 
 	inbox    inbox
@@ -393,7 +393,7 @@ func (l *loop) add(count uint32, who requester) {
 func (l *loop) refuse(who *requester) {
 	l.counters.refused.Add(1)
 	if who.waiter != nil {
-		who.waiter.Answer(0, leadership.Fence{}, ErrNoLeader)
+		who.waiter.Answer(0, quorum.Fence{}, ErrNoLeader)
 	}
 }
 
@@ -417,7 +417,7 @@ func (l *loop) readReplies() {
 }
 
 // settle answers the requests of a batch whose grant a majority has confirmed.
-func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
+func (l *loop) settle(serial uint64, grant *quorum.PollReply) {
 	l.grant = *grant
 	var answers uint64
 	waited := l.queue.Answer(l.now, serial, grant.Last,

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/tso/udp"
@@ -36,7 +35,7 @@ type checker struct {
 	// known is the list of links that the poller was last given.
 	known *[]*fastlane.Link
 	// leader is the frontend's newestLeader, as the loop last saw it.
-	leader *leadership.Fence
+	leader *quorum.Fence
 	// leaseMoves is that of the member's ServingState, as the loop last saw it.
 	leaseMoves uint64
 	// probedAt and measuredAt are used by the first loop alone, which measures for the whole
@@ -90,13 +89,13 @@ func (l *loop) check(check quorum.Check[origin]) {
 		member.PollsOverdue()
 	}
 	if !l.frontend.isCurrentGeneration(&own) {
-		own = leadership.PollReply{}
+		own = quorum.PollReply{}
 	}
 	l.checker.Start(l.now, check, &own)
 }
 
 // Polls is the evidence for leadership.Node.ObservePolls.
-func (fe *Frontend) Polls() leadership.Polls { return fe.watch.Polls() }
+func (fe *Frontend) Polls() quorum.Polls { return fe.watch.Polls() }
 
 // followLinks tells the poller when the list of members has changed.
 func (l *loop) followLinks() {
@@ -114,7 +113,7 @@ func (l *loop) followLinks() {
 
 // takeReply takes a member's PollReply or DetourResult.
 func (l *loop) takeReply(
-	link *fastlane.Link, kind fastlane.Kind, serial uint64, v *leadership.PollReply, tags []byte,
+	link *fastlane.Link, kind fastlane.Kind, serial uint64, v *quorum.PollReply, tags []byte,
 ) {
 	if !l.frontend.config.Machine.Hears(link.Addr) {
 		return
@@ -127,7 +126,7 @@ func (l *loop) takeReply(
 	}
 	if b := l.claimBatchOf(serial); b != nil && !b.keep(kind, v, tags) {
 		// An empty reply counts for no majority, but still shows how fast the link is.
-		v = new(leadership.PollReply)
+		v = new(quorum.PollReply)
 	}
 	if kind != fastlane.PollReply {
 		l.checker.Result(l.now, link.Addr, serial, v)
@@ -142,7 +141,7 @@ func (l *loop) takeReply(
 }
 
 // noteLeader records that a leader serves.
-func (fe *Frontend) noteLeader(fence leadership.Fence) {
+func (fe *Frontend) noteLeader(fence quorum.Fence) {
 	known := fe.newestLeader.Load()
 	if known == nil || known.Before(fence) {
 		fe.newestLeader.CompareAndSwap(known, new(fence))
@@ -275,7 +274,7 @@ func (l *loop) Wanted(o *origin) bool {
 }
 
 // Settle passes a confirmed grant to whoever waits for it.
-func (l *loop) Settle(o *origin, grant *leadership.PollReply) {
+func (l *loop) Settle(o *origin, grant *quorum.PollReply) {
 	if o.claimBatch != nil {
 		l.settleClaims(o.claimBatch, grant)
 		return

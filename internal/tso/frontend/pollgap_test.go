@@ -7,7 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // pollsInASecond gives a loop a request every 10 µs, and confirms each of its polls at once.
@@ -22,7 +22,7 @@ func pollsInASecond(t *testing.T, fe *Frontend) (polls int) {
 		}
 		if due, ok := l.queue.Next(l.now); ok {
 			polls++
-			l.settle(due.Serial, &leadership.PollReply{Last: 1 << 40})
+			l.settle(due.Serial, &quorum.PollReply{Last: 1 << 40})
 		}
 	}
 	if len(answers) != requests {

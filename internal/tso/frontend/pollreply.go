@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 var le = binary.LittleEndian
@@ -18,7 +18,7 @@ var le = binary.LittleEndian
 // voters.
 const replyHeaderSize = 32
 
-func appendPollReply(b []byte, v *leadership.PollReply) []byte {
+func appendPollReply(b []byte, v *quorum.PollReply) []byte {
 	for _, n := range [...]uint64{uint64(v.From), v.Cluster, v.Fence.Generation, v.Fence.Term} {
 		b = le.AppendUint64(b, n)
 	}
@@ -31,22 +31,22 @@ func appendPollReply(b []byte, v *leadership.PollReply) []byte {
 	return b
 }
 
-func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
+func parsePollReply(b []byte) (v quorum.PollReply, ok bool) {
 	voters := (len(b)-replyHeaderSize)/8 - 1
-	hasGrant := voters >= 1 && voters <= leadership.MaxMembers
+	hasGrant := voters >= 1 && voters <= quorum.MaxMembers
 	if len(b)%8 != 0 || (len(b) != replyHeaderSize && !hasGrant) {
 		return v, false
 	}
-	v.From = leadership.ID(le.Uint64(b))
+	v.From = quorum.ID(le.Uint64(b))
 	v.Cluster = le.Uint64(b[8:])
-	v.Fence = leadership.Fence{Generation: le.Uint64(b[16:]), Term: le.Uint64(b[24:])}
+	v.Fence = quorum.Fence{Generation: le.Uint64(b[16:]), Term: le.Uint64(b[24:])}
 	if voters > 0 {
 		v.Granted = true
 		v.Last = timestamp.Timestamp(le.Uint64(b[replyHeaderSize:]))
 		for i := range voters {
-			id := leadership.ID(le.Uint64(b[replyHeaderSize+8+8*i:]))
+			id := quorum.ID(le.Uint64(b[replyHeaderSize+8+8*i:]))
 			if slices.Contains(v.Voters[:i], id) {
-				return leadership.PollReply{}, false // One voter would count twice.
+				return quorum.PollReply{}, false // One voter would count twice.
 			}
 			v.Voters[i] = id
 		}
@@ -55,7 +55,7 @@ func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
 }
 
 // appendStatement encodes what the tags of a reply cover.
-func appendStatement(b []byte, v *leadership.PollReply) []byte {
+func appendStatement(b []byte, v *quorum.PollReply) []byte {
 	b = appendPollReply(b, v)
 	if v.ClockIsTagged {
 		b = le.AppendUint64(b, uint64(v.ClockMillis))
@@ -71,7 +71,7 @@ const clockIsTagged = 1 << 63
 const clocksSize = 2 * 8
 
 // appendLeaderClock ends a PollReply frame.
-func appendLeaderClock(b []byte, v *leadership.PollReply) []byte {
+func appendLeaderClock(b []byte, v *quorum.PollReply) []byte {
 	b = le.AppendUint64(b, uint64(v.ClockMillis))
 	if v.ClockIsTagged {
 		return le.AppendUint64(b, uint64(v.LeaderClock)|clockIsTagged)
@@ -82,7 +82,7 @@ func appendLeaderClock(b []byte, v *leadership.PollReply) []byte {
 // parseReplyFrame reads a whole PollReply or DetourResult, from a session with these features.
 func parseReplyFrame(
 	f fastlane.Frame, features fastlane.Features,
-) (v leadership.PollReply, tags []byte, ok bool) {
+) (v quorum.PollReply, tags []byte, ok bool) {
 	body := f.Body
 	var clockMillis, reading uint64
 	if f.Kind == fastlane.PollReply && features&fastlane.FeatureLeaderClock != 0 {
@@ -109,7 +109,7 @@ func parseReplyFrame(
 // isCurrentGeneration records a reply's generation, and returns false if a later one has been seen.
 // A recovery or a restore starts a new generation. A majority of the old one may still be running,
 // and would confirm its own leader's grants.
-func (fe *Frontend) isCurrentGeneration(v *leadership.PollReply) bool {
+func (fe *Frontend) isCurrentGeneration(v *quorum.PollReply) bool {
 	known := fe.generation.Load()
 	for v.Fence.Generation > known && !fe.generation.CompareAndSwap(known, v.Fence.Generation) {
 		known = fe.generation.Load()

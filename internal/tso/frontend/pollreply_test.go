@@ -6,15 +6,15 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
-	grant := leadership.PollReply{From: 1, Granted: true, Last: 5, Voters: leadership.Voters{1, 2}}
+	grant := quorum.PollReply{From: 1, Granted: true, Last: 5, Voters: quorum.Voters{1, 2}}
 	grant.LeaderClock = time.Minute + 1
-	follower := leadership.PollReply{From: 2, LeaderClock: time.Hour, ClockMillis: 7}
+	follower := quorum.PollReply{From: 2, LeaderClock: time.Hour, ClockMillis: 7}
 	issuer := proof.NewIssuer([proof.SecretSize]byte{}, 0, 0)
-	for _, sent := range []leadership.PollReply{grant, follower} {
+	for _, sent := range []quorum.PollReply{grant, follower} {
 		for _, features := range []fastlane.Features{0, fastlane.FeatureLeaderClock} {
 			for claims := range 3 {
 				body := appendPollReply(nil, &sent)
@@ -40,24 +40,24 @@ func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 }
 
 func FuzzPollReply(f *testing.F) {
-	f.Add(appendPollReply(nil, &leadership.PollReply{From: 1, Cluster: 2}))
-	f.Add(appendPollReply(nil, &leadership.PollReply{
+	f.Add(appendPollReply(nil, &quorum.PollReply{From: 1, Cluster: 2}))
+	f.Add(appendPollReply(nil, &quorum.PollReply{
 		From:    1,
 		Granted: true,
 		Last:    5,
-		Voters:  leadership.Voters{1, 2, 3},
+		Voters:  quorum.Voters{1, 2, 3},
 	}))
-	f.Add(appendPollReply(nil, &leadership.PollReply{
+	f.Add(appendPollReply(nil, &quorum.PollReply{
 		From:    1,
 		Granted: true,
 		Last:    5,
-		Voters:  leadership.Voters{1, 1, 2},
+		Voters:  quorum.Voters{1, 1, 2},
 	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		frame := fastlane.Frame{Kind: fastlane.PollReply, Body: body}
 		parseReplyFrame(frame, fastlane.FeatureLeaderClock) // It must not panic.
 		v, ok := parsePollReply(body)
-		var tally leadership.QuorumTally
+		var tally quorum.Tally
 		_, confirmed := tally.Add(&v, 0)
 		if confirmed && (!ok || !v.Granted || v.Voters.Len() != 1) {
 			t.Fatalf("%+v is a majority on its own", v)

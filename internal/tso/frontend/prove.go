@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
@@ -22,7 +21,7 @@ import (
 const provedWindow = 128
 
 // maxReplies has room for two polls of every member, and for duplicates.
-const maxReplies = 4 * leadership.MaxMembers
+const maxReplies = 4 * quorum.MaxMembers
 
 // prover holds the requests that came with a claim, which asks the members to tag their replies for
 // that one request. They have a queue of their own, because only so many claims fit into a poll,
@@ -48,7 +47,7 @@ type claimBatch struct {
 
 type taggedReply struct {
 	basis           proof.Basis
-	reply           leadership.PollReply
+	reply           quorum.PollReply
 	statement, tags []byte
 }
 
@@ -121,7 +120,7 @@ func (l *loop) claimBatchOf(poll uint64) *claimBatch {
 }
 
 // keep stores a reply. It returns false for one that the gateways could not check.
-func (b *claimBatch) keep(kind fastlane.Kind, v *leadership.PollReply, tags []byte) bool {
+func (b *claimBatch) keep(kind fastlane.Kind, v *quorum.PollReply, tags []byte) bool {
 	if len(tags)/proof.TagSize != len(b.claims)/proof.ClaimSize || len(b.replies) == maxReplies {
 		return false
 	}
@@ -144,7 +143,7 @@ func (b *claimBatch) keep(kind fastlane.Kind, v *leadership.PollReply, tags []by
 // evidence lists the replies that prove a grant: the one that carried it, and then one from each
 // member that showed no higher term. A detour's result needs no others, since the member that sent
 // it has counted the majority.
-func (b *claimBatch) evidence(into []*taggedReply, grant *leadership.PollReply) []*taggedReply {
+func (b *claimBatch) evidence(into []*taggedReply, grant *quorum.PollReply) []*taggedReply {
 	var own *taggedReply
 	for i := range b.replies {
 		if r := &b.replies[i]; r.reply == *grant {
@@ -167,7 +166,7 @@ func (b *claimBatch) evidence(into []*taggedReply, grant *leadership.PollReply) 
 
 // settleClaims is settle for a claimBatch. Each claim gets the timestamps at its own offset,
 // counted from the top of the grant, whichever of the others still wait.
-func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
+func (l *loop) settleClaims(b *claimBatch, grant *quorum.PollReply) {
 	p := l.prover
 	var room [maxReplies]*taggedReply
 	evidence := b.evidence(room[:0], grant)
@@ -199,17 +198,17 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 // that does not yet have the secret of the reply's generation cannot make tags. It sends an empty
 // reply, which counts for no majority. It sets v.ClockIsTagged.
 func (fe *Frontend) appendReply(
-	b []byte, basis proof.Basis, v *leadership.PollReply, claims []byte,
+	b []byte, basis proof.Basis, v *quorum.PollReply, claims []byte,
 ) []byte {
 	if len(claims) == 0 {
 		return appendPollReply(b, v)
 	}
 	if v.From == 0 || fe.config.Issuer == nil { // There is nothing to tag, or nothing to tag with.
-		return appendPollReply(b, new(leadership.PollReply))
+		return appendPollReply(b, new(quorum.PollReply))
 	}
 	own := fe.config.Issuer()
 	if own.Cluster != v.Cluster || own.Generation != v.Fence.Generation {
-		return appendPollReply(b, new(leadership.PollReply))
+		return appendPollReply(b, new(quorum.PollReply))
 	}
 	if basis == proof.Polled {
 		basis = proof.Clocked

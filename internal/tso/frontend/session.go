@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/ticketed"
@@ -185,7 +185,7 @@ func (fe *Frontend) answerPoll(
 		s.loop.counters.refused.Add(1)
 		return nil
 	}
-	if state.ExpectsLease() {
+	if state.ExpectsLease {
 		fe.kept.keep(keptPoll{s, serial, count, claims})
 	}
 	reply := state.ReplyToPoll(now, count)
@@ -235,7 +235,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		err = fmt.Errorf("%.80q is not an address: correct --advertise", frontend)
 	case frontend != "" && !s.WantsLeaderClock:
 		// It would not notice a leader that was put back with its memory.
-		err = fmt.Errorf("%s %w", frontend, leadership.ErrTooOld)
+		err = fmt.Errorf("%s %w", frontend, quorum.ErrTooOld)
 	case cluster == 0:
 		err = errNoCluster
 	default:

@@ -21,7 +21,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -300,7 +300,7 @@ func (s *Stream) Take(ctx context.Context, count uint32) (timestamp.Timestamp, e
 }
 
 // Answer makes a Stream a Waiter.
-func (s *Stream) Answer(last timestamp.Timestamp, _ leadership.Fence, err error) {
+func (s *Stream) Answer(last timestamp.Timestamp, _ quorum.Fence, err error) {
 	if s.counted {
 		s.tenant.handedOff.Add(1)
 	}

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // maxKeptPolls holds a round trip's polls from 100 loops. Those beyond it get no second reply.
@@ -77,12 +77,12 @@ func (fe *Frontend) answerAgain(polls []keptPoll) {
 
 // followLease makes the loop's open checks again at each step of a takeover in which its member has
 // a part. If that member has won, the checks get its second reply first.
-func (l *loop) followLease(state *leadership.ServingState) {
-	if state.LeaseMoves() == l.checker.leaseMoves {
+func (l *loop) followLease(state *quorum.ServingState) {
+	if state.LeaseMoves == l.checker.leaseMoves {
 		return
 	}
-	l.checker.leaseMoves = state.LeaseMoves()
-	l.checker.LeaseMoved(l.now, func(count uint32) leadership.PollReply {
+	l.checker.leaseMoves = state.LeaseMoves
+	l.checker.LeaseMoved(l.now, func(count uint32) quorum.PollReply {
 		own := state.ReplyToPoll(l.now, count)
 		own.Granted = own.Granted && l.frontend.isCurrentGeneration(&own)
 		return own

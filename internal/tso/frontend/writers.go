@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // Another writer starts for each answersPerWriter answers that wait. That many take about 0.2 ms to
@@ -54,7 +54,7 @@ func (s *Stream) Start(count uint32, deliver func(last timestamp.Timestamp, err 
 }
 
 // Answer makes an asyncRequest a Waiter.
-func (p *asyncRequest) Answer(last timestamp.Timestamp, _ leadership.Fence, err error) {
+func (p *asyncRequest) Answer(last timestamp.Timestamp, _ quorum.Fence, err error) {
 	s := p.stream
 	c := &s.frontend.writers
 	p.outcome = outcome{last: last, err: err}

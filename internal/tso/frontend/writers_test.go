@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // If a writer could end just as an answer was queued, nobody would deliver that answer, and the
@@ -28,7 +28,7 @@ func TestWritersDeliverEachAnswerToItsOwnStream(t *testing.T) {
 					delivered.Done()
 				},
 			}
-			s.asyncRequest.Answer(own, leadership.Fence{}, nil)
+			s.asyncRequest.Answer(own, quorum.Fence{}, nil)
 		}
 		delivered.Wait()
 		if left := owner.handedOff.Load() + fe.writers.started.Load(); left != 0 {

@@ -17,9 +17,9 @@ import (
 // A real process cannot be put back with its memory. So this build's grants tell an early clock
 // for as long as a file exists, which is all that a frontend could see of a rollback.
 func binaryThatCanBePutBack(t *testing.T) string {
-	const quorumCheck = "internal/consensus/leadership/quorumcheck.go"
+	const quorumCheck = "internal/consensus/quorum/serving.go"
 	return mutant.Binary(t,
-		mutant.Edit{File: quorumCheck, Old: `"slices"`, New: `"slices"; "os"`},
+		mutant.Edit{File: quorumCheck, Old: `"time"`, New: `"os"; "time"`},
 		mutant.Edit{File: quorumCheck, Old: "v.LeaderClock = now", New: `v.LeaderClock = now
 			if _, err := os.Stat(os.Getenv("MERIDIAN_BOOT_DIR") + "-put-back"); err == nil {
 				v.LeaderClock = 1

@@ -88,7 +88,7 @@ func TestTortureCatchesMutants(t *testing.T) {
 		fault:  "deposed-leader",
 		breaks: "P1",
 		edits: []mutant.Edit{{
-			File: "internal/consensus/leadership/quorumcheck.go",
+			File: "internal/consensus/quorum/tally.go",
 			Old:  "supporters >= majorityOf(voters)",
 			New:  "supporters >= 1",
 		}},
@@ -96,7 +96,7 @@ func TestTortureCatchesMutants(t *testing.T) {
 		name: "a frontend prefetches", fault: "freeze", breaks: "P1",
 		edits: []mutant.Edit{
 			{
-				File: "internal/consensus/leadership/quorumcheck.go",
+				File: "internal/consensus/quorum/serving.go",
 				Old:  "Take(count,",
 				New:  "Take(count+16,",
 			},

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/lease"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 const (
@@ -255,12 +256,12 @@ func (w *World) checkTerms() {
 		if (isReplaced && !givesRoutes) || !fence.Before(w.checker.newest) {
 			continue
 		}
-		var tally leadership.QuorumTally
+		var tally quorum.Tally
 		for _, m := range w.machines() {
 			if m.node == nil || m.frozen {
 				continue
 			}
-			reply := m.serving.ReplyToPoll(m.monotonic(), leadership.TermCheck)
+			reply := m.serving.ReplyToPoll(m.monotonic(), quorum.TermCheck)
 			reply.Granted = reply.Granted && m == leader
 			_, confirmed := tally.Add(&reply, 0)
 			if confirmed && fence != w.checker.wronglyConfirmed {

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 func (m *Member) repliesCount() bool {
-	return m.serving.ReplyToPoll(m.monotonic(), leadership.TermCheck).From != 0
+	return m.serving.ReplyToPoll(m.monotonic(), quorum.TermCheck).From != 0
 }
 
 func (m *Member) isInFloorTerm() bool { return m.serving.Fence().Term > epochMillis }
@@ -133,15 +134,15 @@ func TestALatePollDoesNotHideARollback(t *testing.T) {
 		w.Run(1200 * time.Millisecond)
 		w.Isolate(a)
 		w.Run(200 * time.Millisecond)
-		grant := a.serving.ReplyToPoll(a.monotonic(), leadership.TermCheck)
+		grant := a.serving.ReplyToPoll(a.monotonic(), quorum.TermCheck)
 		if !grant.Granted || w.Leader() == a {
 			t.Fatal("no deposed leader has granted, so this shows nothing")
 		}
 		const age = 700 * time.Millisecond
 		w.Run(age)
 		b.putBackTo(earlier, 0)
-		reply := b.serving.ReplyToPoll(b.monotonic(), leadership.TermCheck)
-		var tally leadership.QuorumTally
+		reply := b.serving.ReplyToPoll(b.monotonic(), quorum.TermCheck)
+		var tally quorum.Tally
 		tally.Add(&grant, 0)
 		if _, confirmed := tally.Add(&reply, age); confirmed {
 			t.Fatal("P2: the deposed leader is confirmed")

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 const (
@@ -29,10 +30,10 @@ type plainFrontend struct {
 	*host
 	member  *Member
 	queue   *batch.Queue[request]
-	tallies [batch.Window]leadership.QuorumTally
+	tallies [batch.Window]quorum.Tally
 	askedAt [batch.Window]time.Duration
 	retryAt time.Duration
-	watch   leadership.PollWatch
+	watch   quorum.PollWatch
 }
 
 func (h *host) openFrontend(member *Member) {
@@ -59,7 +60,7 @@ func (f *plainFrontend) ask() {
 		f.askedAt[q.Serial%batch.Window] = now
 		for _, m := range w.machines() {
 			if m == f.member {
-				m.answerPoll(q.Count, func(v leadership.PollReply) { f.hear(q.Serial, v) })
+				m.answerPoll(q.Count, func(v quorum.PollReply) { f.hear(q.Serial, v) })
 				f.notePoll(now)
 			} else {
 				f.poll(m, q)
@@ -75,7 +76,7 @@ func (f *plainFrontend) ask() {
 func (f *plainFrontend) poll(m *Member, q batch.Batch) {
 	w := f.world
 	sentAt := f.monotonic()
-	arrive := func(v leadership.PollReply) {
+	arrive := func(v quorum.PollReply) {
 		if f.host.frontend != f {
 			return
 		}
@@ -87,7 +88,7 @@ func (f *plainFrontend) poll(m *Member, q batch.Batch) {
 	}
 	w.send(f.host, &m.host, func() {
 		m.frontend.checkLeader()
-		m.answerPoll(q.Count, func(v leadership.PollReply) {
+		m.answerPoll(q.Count, func(v quorum.PollReply) {
 			w.send(&m.host, f.host, func() { arrive(v) })
 		})
 	})
@@ -128,7 +129,7 @@ func (f *plainFrontend) noteWait(r *request) {
 	}
 }
 
-func (f *plainFrontend) hear(serial uint64, v leadership.PollReply) {
+func (f *plainFrontend) hear(serial uint64, v quorum.PollReply) {
 	if !f.queue.IsOpen(serial) {
 		return
 	}

@@ -116,7 +116,7 @@ type frontend struct {
 	passedOn []gateway.Listing
 }
 
-func (f *frontend) own(count uint32) *leadership.PollReply {
+func (f *frontend) own(count uint32) *quorum.PollReply {
 	if f.member == nil {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (f *frontend) own(count uint32) *leadership.PollReply {
 
 func (f *frontend) followLease() {
 	now := f.monotonic()
-	f.poller.LeaseMoved(now, func(count uint32) leadership.PollReply {
+	f.poller.LeaseMoved(now, func(count uint32) quorum.PollReply {
 		return f.member.serving.ReplyToPoll(now, count)
 	})
 	f.queue.Restart()
@@ -257,13 +257,13 @@ func (f *frontend) Send(member string, m quorum.Message) {
 			return
 		}
 		to.member.frontend.checkLeader()
-		to.member.answerPoll(m.Count, func(reply leadership.PollReply) {
+		to.member.answerPoll(m.Count, func(reply quorum.PollReply) {
 			w.send(to.host, f.host, func() { f.takeReply(member, m.Serial, &reply) })
 		})
 	})
 }
 
-func (f *frontend) takeReply(member string, serial uint64, reply *leadership.PollReply) {
+func (f *frontend) takeReply(member string, serial uint64, reply *quorum.PollReply) {
 	if f.service.sharesPolls && f.member != nil && reply.Granted {
 		f.member.frontend.watch.NoteGrant(f.monotonic(), f.poller.SentAt(serial), reply.Fence)
 	}
@@ -276,7 +276,7 @@ func (f *frontend) takeReply(member string, serial uint64, reply *leadership.Pol
 
 func (f *frontend) Wanted(o *origin) bool { return o.from != nil || f.queue.IsOpen(o.serial) }
 
-func (f *frontend) Settle(o *origin, settled *leadership.PollReply) {
+func (f *frontend) Settle(o *origin, settled *quorum.PollReply) {
 	grant := *settled
 	serial := o.serial
 	asker := o.from

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // The leader leaves its pause out of the group's clock. So when it wakes, deposed, it tells the
@@ -72,7 +73,7 @@ func TestRepliesThatCountTellTheRightTimeAfterAPause(t *testing.T) {
 				s.letOnlyStand(a)
 				[]*Member{a, b}[place].Freeze(pause, false)
 				isBehind := func(m *Member) bool {
-					reply := m.serving.ReplyToPoll(m.monotonic(), leadership.TermCheck)
+					reply := m.serving.ReplyToPoll(m.monotonic(), quorum.TermCheck)
 					return reply.From != 0 && m.time().WallMillis-reply.ClockMillis > 150
 				}
 				isAnyBehind := func() bool { return slices.ContainsFunc(s.Members, isBehind) }

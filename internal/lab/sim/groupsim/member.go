@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // Member is a machine, and the process on it. It stands in for package member.
@@ -27,7 +28,7 @@ type Member struct {
 	peers leadership.Members
 	// node is nil while the process is down.
 	node    *leadership.Node
-	serving *leadership.ServingState
+	serving *quorum.ServingState
 	wakeAt  time.Duration
 	// kept are the second replies that are due if the member wins the lease. leaseMoved, if set,
 	// is told of each move.
@@ -93,8 +94,8 @@ func (m *Member) Status() leadership.Status {
 }
 
 // termReply is the member's reply to a check of Raft's term, at a time when nothing has lapsed.
-func (m *Member) termReply() leadership.PollReply {
-	return m.serving.ReplyToPoll(0, leadership.TermCheck)
+func (m *Member) termReply() quorum.PollReply {
+	return m.serving.ReplyToPoll(0, quorum.TermCheck)
 }
 
 // Start starts the process, unless it runs.
@@ -123,7 +124,7 @@ func (m *Member) Start() {
 		return
 	}
 	m.node = node
-	m.serving = new(leadership.ServingState)
+	m.serving = new(quorum.ServingState)
 	m.wakeAt = 0
 	m.life++
 	m.openFrontend(m)
@@ -134,7 +135,7 @@ func (m *Member) Start() {
 func (m *Member) act() {
 	w := m.world
 	ready := m.node.Ready()
-	hasMoved := ready.ServingState.LeaseMoves() != m.serving.LeaseMoves()
+	hasMoved := ready.ServingState.LeaseMoves != m.serving.LeaseMoves
 	m.serving = ready.ServingState
 	w.observe(m, ready.Applied)
 	if hasMoved {
@@ -178,9 +179,9 @@ func (m *Member) act() {
 }
 
 // answerPoll replies at once, and again if the member then wins the lease, like a real frontend.
-func (m *Member) answerPoll(count uint32, send func(leadership.PollReply)) {
+func (m *Member) answerPoll(count uint32, send func(quorum.PollReply)) {
 	reply := func() { send(m.serving.ReplyToPoll(m.monotonic(), count)) }
-	if m.serving.ExpectsLease() {
+	if m.serving.ExpectsLease {
 		m.kept = append(m.kept, reply)
 	}
 	reply()

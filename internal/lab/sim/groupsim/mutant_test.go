@@ -8,13 +8,14 @@ import (
 
 func TestEachMissingSafeguardIsCaught(t *testing.T) {
 	const leadership = "internal/consensus/leadership/"
+	const quorum = "internal/consensus/quorum/"
 	noLease := []mutant.Edit{{
-		File: leadership + "quorumcheck.go",
-		Old:  "now < s.leaseEnd",
+		File: quorum + "serving.go",
+		Old:  "now < s.LeaseEnd",
 		New:  "true",
 	}}
 	noQuorumCheck := []mutant.Edit{{
-		File: leadership + "quorumcheck.go",
+		File: quorum + "tally.go",
 		Old:  "supporters >= majorityOf(voters)",
 		New:  "supporters >= 0",
 	}}
@@ -178,12 +179,12 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				},
 				// A running clock would make up for all that.
 				{
-					File: leadership + "quorumcheck.go",
-					Old:  "now >= s.supportEnd",
+					File: quorum + "serving.go",
+					Old:  "now >= s.SupportEnd",
 					New:  "false",
 				},
 				{
-					File: leadership + "putback.go",
+					File: quorum + "putback.go",
 					Old:  "timestamp.AreFarApart(",
 					New:  "false && timestamp.AreFarApart(",
 				},

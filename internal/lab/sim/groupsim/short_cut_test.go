@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
 // In these tests a member is put back with its memory by 3 s or more. The member that has kept the
@@ -140,7 +141,7 @@ func TestAVoterThatRestartsOnAShorterLogIsInDoubt(t *testing.T) {
 		s.putBackWithMarker(b, old, c)
 		s.Run(20 * time.Millisecond)
 		counts := func() bool {
-			return b.serving.ReplyToPoll(b.monotonic(), leadership.TermCheck).From != 0
+			return b.serving.ReplyToPoll(b.monotonic(), quorum.TermCheck).From != 0
 		}
 		if s.RunUntil(time.Second, counts) {
 			t.Fatal("it is not in doubt, since its replies count")

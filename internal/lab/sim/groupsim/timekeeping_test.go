@@ -67,7 +67,7 @@ func (s scene) putBackWithMemory(r rollback) (givenID uint64) {
 }
 
 // lastID is the ID above which a leader's term begins.
-func (m *Member) lastID() uint64 { return max(m.node.State().LastID(), m.serving.IDFloor()) }
+func (m *Member) lastID() uint64 { return max(m.node.State().LastID(), m.serving.IDFloor) }
 
 func TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence(t *testing.T) {
 	var rollbacks []rollback

@@ -1,4 +1,4 @@
-package leadership
+package quorum
 
 import (
 	"sync/atomic"
@@ -32,8 +32,8 @@ type Polls struct {
 	LastSent time.Duration
 }
 
-// PollWatch gathers the evidence for the failure detector in a follower's frontend. Unlike a Node
-// it is safe for concurrent use, since all the frontend's loops share it.
+// PollWatch gathers the evidence for the failure detector in a follower's frontend. Unlike a
+// Poller it is safe for concurrent use, since all the frontend's loops share it.
 type PollWatch struct {
 	// These are the fields of Polls.
 	fence                           atomic.Pointer[Fence]
@@ -46,7 +46,7 @@ type PollWatch struct {
 	sentIn [256]atomic.Int64
 }
 
-// Polls is the evidence for Node.ObservePolls.
+// Polls is the evidence for leadership.Node.ObservePolls.
 func (w *PollWatch) Polls() Polls {
 	polls := Polls{
 		Took:            time.Duration(w.took.Load()),

@@ -1,4 +1,4 @@
-package leadership
+package quorum
 
 import (
 	"testing"
@@ -29,7 +29,7 @@ func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
 		grant.LeaderClock = c.granted
 		reply := PollReply{From: 2, Fence: Fence{Generation: 1, Term: c.term}, LeaderClock: c.heard}
 		for _, order := range [][2]*PollReply{{&grant, &reply}, {&reply, &grant}} {
-			var tally QuorumTally
+			var tally Tally
 			tally.Add(order[0], c.age)
 			if _, confirmed := tally.Add(order[1], c.age); confirmed != c.counts {
 				t.Errorf("%s: confirmed is %v", name, confirmed)
@@ -39,15 +39,15 @@ func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
 }
 
 func leaderAndFollower() (leader, follower *ServingState) {
-	leader = &ServingState{oracle: oracle.New(0, 1<<62), timestampsEnd: time.Hour}
-	leader.timestamps = standing{
-		reply:    PollReply{From: 1, Voters: Voters{1, 2, 3}},
-		serves:   true,
-		leaseEnd: time.Hour,
+	leader = &ServingState{Oracle: oracle.New(0, 1<<62), TimestampsEnd: time.Hour}
+	leader.Timestamps = Standing{
+		Reply:    PollReply{From: 1, Voters: Voters{1, 2, 3}},
+		Serves:   true,
+		LeaseEnd: time.Hour,
 	}
-	follower = &ServingState{timestamps: standing{
-		reply:      PollReply{From: 2, LeaderClock: time.Second},
-		supportEnd: time.Hour,
+	follower = &ServingState{Timestamps: Standing{
+		Reply:      PollReply{From: 2, LeaderClock: time.Second},
+		SupportEnd: time.Hour,
 	}}
 	return leader, follower
 }
@@ -55,7 +55,7 @@ func leaderAndFollower() (leader, follower *ServingState) {
 func TestALeaderThatWasPutBackIsNotConfirmedEvenForNoTimestamps(t *testing.T) {
 	leader, follower := leaderAndFollower()
 	for now, want := range map[time.Duration]bool{time.Second / 2: false, time.Second: true} {
-		var tally QuorumTally
+		var tally Tally
 		tally.Add(new(follower.ReplyToPoll(time.Minute, 0)), 0)
 		if _, confirmed := tally.Add(new(leader.ReplyToPoll(now, 0)), 0); confirmed != want {
 			t.Errorf("at %v, confirmed is %v", now, confirmed)
@@ -65,7 +65,7 @@ func TestALeaderThatWasPutBackIsNotConfirmedEvenForNoTimestamps(t *testing.T) {
 
 func BenchmarkQuorumCheck(b *testing.B) {
 	leader, follower := leaderAndFollower()
-	var tally QuorumTally
+	var tally Tally
 	for b.Loop() {
 		tally.Reset()
 		grant := leader.ReplyToPoll(time.Second, 1)
