@@ -22,14 +22,13 @@ const (
 	// An answer is late if it has taken lateMargin more than twice the usual round trip, or longer
 	// than maxRoundTrip.
 	lateMargin = 100 * time.Millisecond
-	// A late answer adds lateCost to a leaky bucket, which drains in real time. The link is
-	// congested while that holds over mostLateness. Only one answer in each lateSpacing counts,
-	// since a process that wakes from a pause gives and reads many at once.
-	lateSpacing    = 100 * time.Millisecond
-	lateCost       = time.Second
-	mostLateness   = 3 * time.Second
-	latenessMemory = 8 * time.Second
+	// A late answer is an alarm, and adds lateCost to a leaky bucket like that of detector.go. The
+	// link is congested while that holds over maxAlarms. Only one answer in each lateSpacing
+	// counts, since a process that wakes from a pause gives and reads many at once.
+	lateSpacing = 100 * time.Millisecond
+	lateCost    = time.Second
 
+	// congestedPatience is how long a member that may only be slow is waited for.
 	congestedPatience = 3 * time.Second
 )
 
@@ -46,13 +45,13 @@ func (l *lateness) note(now, roundTrip time.Duration) {
 	isLate := roundTrip > min(2*l.usual+lateMargin, maxRoundTrip)
 	if isLate && now-l.countedAt >= lateSpacing {
 		l.countedAt = now
-		l.emptyAt = min(max(l.emptyAt, now)+lateCost, now+latenessMemory)
+		l.emptyAt = min(max(l.emptyAt, now)+lateCost, now+alarmMemory)
 	}
 }
 
 // isCongested says that a peer keeps answering late, and so is probably there even if it is silent.
 func (h *health) isCongested(p *peer) bool {
-	return h.peers.silence(p) < congestedPatience && p.lateness.emptyAt-h.Now > mostLateness
+	return h.peers.silence(p) < congestedPatience && p.lateness.emptyAt-h.Now > maxAlarms
 }
 
 // needsCongestedVoters says that this member has a majority with those, and none without.

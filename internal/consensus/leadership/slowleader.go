@@ -18,8 +18,9 @@ const (
 	// A leader is too slow a little before its lease lapses, since its followers' clocks may be
 	// faster, and would end their contacts first. A voter must be clearly better to replace it, or
 	// the lead would keep moving in a network whose round trips are all near the limit.
-	tooSlowRoundTrip  = maxRoundTrip - 50*time.Millisecond
-	leadableRoundTrip = maxRoundTrip - 100*time.Millisecond
+	slownessMargin    = 50 * time.Millisecond
+	tooSlowRoundTrip  = maxRoundTrip - slownessMargin
+	leadableRoundTrip = tooSlowRoundTrip - slownessMargin
 	// Slowness is forgotten gradually: by 1 ms in every forgetSlowness ms. So a good moment does
 	// not excuse a bad link, and the bursts that any leader has do not add up.
 	forgetSlowness = 4
