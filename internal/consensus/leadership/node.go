@@ -318,9 +318,7 @@ func (n *Node) advanceTime(t Time) {
 
 // react takes every step that the last event has made possible. Each event ends with it.
 func (n *Node) react() {
-	if (n.raft == nil) == (n.rejoin == nil) {
-		panic("a member must either be rejoining or have a Raft node, and never both")
-	}
+	assertInvariants(n)
 	if n.raft == nil {
 		n.regroup()
 		return
@@ -336,6 +334,22 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.renewOwnSupport()
 	n.tendLease()
+}
+
+// assertInvariants stops a member that has broken a rule of doc.go, since it could go on to confirm
+// or grant wrong timestamps. No message from outside can bring that about.
+func assertInvariants(n *Node) {
+	isRejoining := n.rejoin != nil
+	switch {
+	case isRejoining == (n.raft != nil):
+		panic("a member must either be rejoining or have a Raft node, and never both")
+	case isRejoining == (n.diskState == Verified):
+		panic("a member must be rejoining exactly while its disk is not verified")
+	case isRejoining && (n.leading != nil || n.lease.Tenure() != nil):
+		panic("a rejoining member must neither lead nor hold the timestamp lease")
+	case n.leading != nil && n.leading.term != n.hardState.Term:
+		panic("a leader must grant only under the term that it has won")
+	}
 }
 
 // Ready returns what the events since the last call ask of the shell.

@@ -341,6 +341,10 @@ func (p *Poller[T]) Result(
 }
 
 func (p *Poller[T]) settle(now time.Duration, c *poll[T], grant *PollReply) {
+	if c.settled || !grant.Granted {
+		// Gateways would get timestamps that nobody has set aside for them.
+		panic("a check must be settled at most once, and only by a grant")
+	}
 	c.settled = true
 	p.detours.tries = 0
 	// One stall must not look like a long link, or the next loss would be noticed late.

@@ -1,6 +1,9 @@
 package quorum
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestWhoseReplyCountsInAQuorumCheck(t *testing.T) {
 	term := func(term uint64) Fence { return Fence{Generation: 1, Term: term} }
@@ -32,5 +35,18 @@ func TestWhoseReplyCountsInAQuorumCheck(t *testing.T) {
 		if _, confirmed := tally.Add(&c.third, 0); confirmed != c.counts {
 			t.Errorf("%s: confirmed is %v", name, confirmed)
 		}
+	}
+}
+
+func TestACheckIsSettledOnlyOnceAndOnlyByAGrant(t *testing.T) {
+	for _, isSettled := range []bool{false, true} {
+		func() {
+			defer func() {
+				if why, _ := recover().(string); !strings.Contains(why, "at most once") {
+					t.Errorf("a check that is settled: %v, was not refused", isSettled)
+				}
+			}()
+			New[int](nil).settle(0, &poll[int]{settled: isSettled}, &PollReply{Granted: isSettled})
+		}()
 	}
 }
