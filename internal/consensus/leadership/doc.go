@@ -1,41 +1,50 @@
-// Package leadership decides which member of the group may hand out timestamps. It holds Raft, the
-// leader's lease, the quorum check, and the return of a member whose disk may be old.
+// Package leadership decides which member of the group may hand out timestamps. It holds Raft, a
+// member's part in the timestamp lease and in the quorum check, and the return of a member whose
+// disk may be old.
 //
 // It is a pure core, in the style of etcd's Raft. A [Node] is given events and the time, and
 // returns a [Ready] that says what to write and what to send. It touches no socket, file, goroutine
 // or clock. The code that does is called the shell: package member on a real machine, and package
 // groupsim on a simulated one.
 //
-// # Why a paused leader cannot repeat a timestamp
+// # Two offices
 //
-// The leader hands out timestamps from memory, with no write for each. Suppose that its machine is
-// suspended for a minute, and that the others elect a successor meanwhile. When it wakes, it still
-// believes that it leads. The usual defence is a lease, but a lease is measured by a clock, and the
-// clock of a suspended machine may have stood still. So two other rules carry the promise, and
-// neither uses a clock.
+// Raft's leader commits the list of members, the metadata, and a ceiling for timestamps. The holder
+// of the timestamp lease hands timestamps out, from memory. Usually one member has both offices.
+// But any voter can take the lease from a silent holder in one round trip, with no election and no
+// disk write, and the leader takes it back later. Each holder has its own epoch, as each leader has
+// its own term. Package lease has the rules. eras.go ties them to the log, holder.go is the
+// holder's work, and takeover.go decides when the lease moves.
 //
-// The ceiling makes timestamps unique (leader.go). A leader hands out timestamps only below a
-// ceiling that it has committed through Raft. A successor has every committed entry, and starts
-// above the last ceiling among them. The old leader cannot commit a higher one, since a majority
-// has left its term. So the two draw from ranges that do not overlap.
+// # Why a paused holder cannot repeat a timestamp
 //
-// The quorum check makes them ordered (quorumcheck.go). The old leader still has unused timestamps
-// below its ceiling, and those are lower than the ones that its successor has handed out since. So
-// the leader's word is not enough. A frontend collects a batch of requests, and only then polls
-// every member. The leader's reply grants the timestamps, and each member's reply names the highest
-// term that it knows. The frontend passes the grant on only if a majority of the voters knows no
-// term later than the leader's. If a successor had answered any client before those requests were
-// sent, a majority had voted for it before the poll left. Any two majorities share a member, so one
-// of the replies would name the later term, and the grant would be dropped. This is Raft's
-// ReadIndex, run by the frontend so that it costs one round trip.
+// Suppose that the holder's machine is suspended for a minute, and that another member takes the
+// lease meanwhile. When it wakes, it still believes that it holds the lease. It cannot time that
+// lease, since the clock of a suspended machine may have stood still. So two other rules carry the
+// promise, and neither uses a clock.
 //
-// The leader has a timed lease as well, but only so that one which is cut off soon stops calling
-// itself the leader. Nobody waits for it to run out.
+// The limit makes timestamps unique (holder.go). A holder hands them out only below a limit that a
+// majority has noted, and its successor starts above what a majority has noted. Limits are kept
+// only in memory, so each is also below the committed ceiling (leader.go). If they are forgotten,
+// the next holder starts above that. So no two holders draw from ranges that overlap.
 //
-// That is the whole rule for routes and IDs, and for timestamps at format level 1. From level 2,
-// timestamps need the timestamp lease of package lease, which moves without an election. Its epoch
-// takes the place of the term, and its limit that of the ceiling. eras.go ties it to the log,
-// holder.go is the holder's work, and takeover.go decides when it moves.
+// The quorum check makes them ordered (package quorum). The old holder still has unused timestamps
+// below its limit, and those are lower than the ones that its successor has handed out since. So
+// the holder's word is not enough. A frontend collects a batch of requests, and only then polls the
+// members. The holder's reply grants the timestamps, and each member's reply names the highest
+// epoch that it knows (quorumcheck.go). The frontend passes the grant on only if a majority of the
+// voters knows no epoch later than the holder's. If a successor had answered any client before
+// those requests were sent, a majority had promised it the lease before the poll left. Any two
+// majorities share a member, so one of the replies would name the later epoch, and the grant would
+// be dropped.
+//
+// Routes, IDs and commands come from Raft's leader, and are confirmed by the same check, with terms
+// for epochs. That is Raft's ReadIndex, run by the frontend so that it costs one round trip. A
+// group that is still at format level 1 has no timestamp lease, and gets its timestamps in that way
+// too, with the ceiling for the limit.
+//
+// A leader or holder also stops granting once it has heard no majority for leaseDuration. That is
+// only so that one which is cut off soon stops offering itself. Nobody waits for it to run out.
 //
 // # Why an old disk cannot vote
 //
@@ -89,11 +98,19 @@
 //
 // # The rest of the package
 //
-// node.go has the Node and its events, raft.go drives etcd's Raft, log.go is what the disk holds,
-// and state.go is what the log adds up to. peer.go has the messages between members, transfer.go
-// carries a large state in pieces, and format.go lets members of different releases work together.
-// election.go, detector.go, watch.go and lag.go decide when to hold an election and who stands
-// first. They affect only how fast a failover is, never whether an answer is right.
+// node.go has the Node, its events and the invariants that it asserts. raft.go drives etcd's Raft,
+// log.go is what the disk holds, and state.go is what the log adds up to. peer.go has the messages
+// between members, and format.go lets members of different releases work together. These parts of a
+// Node have their own state, and see only what they need:
+//
+//   - peerTable is what has been heard of each member (peertable.go).
+//   - health says who is fit to lead, and how long to wait for whom (health.go).
+//   - contacts says which peers cannot have been put back with their memory (contact.go).
+//   - transfers carries a large state in pieces (transfer.go).
+//   - horizonWatch keeps ceilings below the roll's horizon (horizon.go).
+//
+// election.go, detector.go and lag.go decide when to hold an election and who stands first. Like
+// health, they affect only how fast a failover is, never whether an answer is right.
 //
 // The Spin models in spec/ check these rules, and journal/rejoining.md has the designs that failed.
 package leadership

@@ -20,8 +20,9 @@ import (
 // has forgotten is older than the contact, so the member knows it in the peer's place. A member
 // that was put back itself finds all its contacts broken, and so counts nobody.
 //
-// A frontend has no contacts, and counts the poll replies that tell the right time (putback.go).
-// So a member takes the time only from a leader that counts it, or that it counts itself.
+// A frontend has no contacts, and counts the poll replies that tell the right time
+// (quorum/putback.go). So a member takes the time only from a leader that counts it, or that it
+// counts itself.
 //
 // A member learns what has been decided in one of three ways:
 //

@@ -306,7 +306,7 @@ func (n *Node) advanceTime(t Time) {
 		}
 		if pause > longPause {
 			n.clock.Skip(pause)
-			n.supportEnd = 0 // Its replies now tell a wrong time (putback.go).
+			n.supportEnd = 0 // Its replies now tell a wrong time (quorum/putback.go).
 			n.contacts.unsureUntil = t.Now
 			n.wokeAt = t.Now
 			n.wakingUntil = t.Now + upWithin

@@ -26,7 +26,8 @@ import (
 // clock. So a wrong member can move the group's time only if it is needed for a majority, and only
 // by as much as both of its clocks have gained by running fast while it was cut off.
 //
-// Rule 1 leaves out a follower that has heard b lead within the last second. putback.go covers it.
+// Rule 1 leaves out a follower that has heard b lead within the last second. Frontends cover that
+// case (quorum/putback.go).
 //
 // These rules only add refusals and floors, so the argument in doc.go still uses no clock.
 // journal/members-time-floor.md has the designs that were weighed.

@@ -1,51 +1,52 @@
-// Package quorum is a frontend's side of the quorum check, which confirms each batch of timestamps
-// with a majority of the members. It decides whom to poll, when to poll again, and when to go
-// through another member, and it measures each link while it does so. It is a core: it has no
-// sockets, files, goroutines or wall clock.
+// Package quorum is the quorum check, which confirms each batch of timestamps with a majority of
+// the members. A member answers polls from a [ServingState], and a frontend counts the replies in a
+// [Tally]. Its [Poller] decides whom to poll, when to poll again, and when to go through another
+// member, and measures each link while it does so. It is a core: it has no sockets, files,
+// goroutines or wall clock.
 //
-// # The problem: a leader that does not know it has been replaced
+// # The problem: a holder that does not know it has been replaced
 //
-// The leader hands out timestamps from memory. The usual guard is a lease: the leader serves only
-// for a fixed time after it last heard from a majority. Suppose that leader A has handed out 1000,
-// checks its lease, and is then paused: by a garbage collection, a stopped process or a suspended
-// virtual machine. Meanwhile the others elect B, which gives a gateway timestamp 5000. That gateway
-// sends its next request, A wakes up, and answers 1001. Time has gone back, and a transaction reads
-// from before its own last write.
+// One member, the holder of the timestamp lease, hands out timestamps from memory. The usual guard
+// is a timer: it serves only for a fixed time after it last heard from a majority. Suppose that
+// holder A has handed out 1000, checks its timer, and is then paused: by a garbage collection, a
+// stopped process or a suspended virtual machine. Meanwhile B takes the lease, and gives a gateway
+// timestamp 5000. That gateway sends its next request, A wakes up, and answers 1001. Time has gone
+// back, and a transaction reads from before its own last write.
 //
-// The obvious answer is for A to look at its lease again. But A can be paused just after any look,
-// and the clock of a suspended machine may stand still, so that the lease still seems valid. No
+// The obvious answer is for A to look at its timer again. But A can be paused just after any look,
+// and the clock of a suspended machine may stand still, so that time still seems to be left. No
 // clock on A can show that A has been replaced. Only the other members can.
 //
 // # The rule
 //
-// A frontend gathers requests, and only then polls the members. Each member replies with the
-// highest term that it knows. The leader adds a grant: the timestamps, and the list of voters. The
-// frontend uses the grant only when a majority of those voters has replied with no term above the
-// grant's. This is Raft's ReadIndex, made by the frontend instead of the leader, so that the grant
-// and its confirmation share one round trip. leadership.QuorumTally does the counting.
+// Each holder has an epoch, which a majority has promised it, and which is above all earlier ones
+// (package lease). A frontend gathers requests, and only then polls the members. Each member
+// replies with the highest epoch that it knows. The holder adds a grant: the timestamps, and the
+// list of voters. The frontend uses the grant only when a majority of those voters has replied with
+// no epoch above the grant's. This is Raft's ReadIndex, made by the frontend, so that the grant and
+// its confirmation share one round trip.
 //
-// From format level 2, that is so only in a check of Raft's term. In a check for timestamps, the
-// leader is the holder of the timestamp lease, and the term is its epoch. Package lease shows that
-// the argument below holds for those too.
+// A [TermCheck] applies the same rule to Raft's leader and its term, for routes, IDs and commands.
+// At format level 1, timestamps are checked in that way too. The code serves both kinds, so it
+// calls whoever grants the leader, and keeps the epoch in the Term of a [Fence].
 //
-// # Why a paused leader cannot repeat a timestamp, or go back
+// # Why a paused holder cannot repeat a timestamp, or go back
 //
 // Two separate mechanisms are at work.
 //
-// The ceiling makes timestamps unique. A leader hands out only timestamps below a ceiling that a
-// majority has stored in the Raft log. Its successor finds that ceiling in the log, and starts
-// above it. A deposed leader cannot raise its ceiling, because it can commit nothing. So whatever A
-// has left in memory is below everything that B hands out, and the two never overlap (package
-// oracle).
+// The limit makes timestamps unique. A holder hands out only timestamps below a limit that a
+// majority has noted, and its successor starts above that. A deposed holder cannot raise its limit,
+// because a majority has left its epoch. So whatever A has left in memory is below everything that
+// B hands out, and the two never overlap (packages lease and oracle).
 //
 // The quorum check keeps them in order. Suppose that anyone has received a timestamp from B before
 // a request is sent. Then:
 //
-//  1. B was elected before the request was sent, so a majority knew B's term by then.
+//  1. B won the lease before the request was sent, so a majority knew B's epoch by then.
 //  2. The poll for that request leaves after the request has arrived, so every reply to it is made
-//     after B's election.
+//     after B's win.
 //  3. Any two majorities have a member in common. So among the replies of any majority, at least
-//     one shows B's term or a later one.
+//     one shows B's epoch or a later one.
 //  4. That reply does not support A's grant, which is therefore never confirmed.
 //
 // A may still answer the poll, but the frontend throws its timestamps away, and asks again. The
@@ -53,20 +54,20 @@
 // confirmed, then B had given nobody a timestamp when the request was sent, and the answer is
 // correct however late it is delivered.
 //
-// Step 3 needs a member never to forget a term. A member that has come back with an empty or an old
-// disk might, so its replies count for nothing until its disk is verified (package leadership). It
-// also needs the two majorities to overlap although members are added and removed. They do, because
-// the list of voters changes by one member at a time (leadership/membership.go).
+// Step 3 needs a member never to forget an epoch. One that has restarted has forgotten its
+// promises, so its replies count for nothing until a later era of the lease has begun (package
+// lease). One that has come back with an empty or an old disk must first be admitted anew (package
+// leadership). Step 3 also needs the two majorities to overlap although members are added and
+// removed. They do, because the list of voters changes by one member at a time
+// (leadership/membership.go).
 //
-// A leader that is put back with its memory has not been replaced, so no term gives it away. The
-// tally therefore also passes over a reply that tells of that leader's future
-// (leadership/putback.go).
+// A holder that is put back with its memory has not been replaced, so no epoch gives it away. The
+// tally therefore also passes over a reply that tells of that holder's future (putback.go).
 //
 // # A second problem: a frontend that cannot reach a majority
 //
-// A frontend that is cut off from the leader, or that reaches only one member, can finish no check,
-// although a member next to it can. Nobody elects a new leader for it, because the members are
-// well.
+// A frontend that is cut off from the holder, or that reaches only one member, can finish no check,
+// although a member next to it can. Nobody replaces the holder for it, since the members are well.
 //
 // So a check that is late is sent again, and also as a detour: it asks one member, the helper, to
 // make the whole check on the frontend's behalf. Whichever result comes first is used. While
