@@ -150,7 +150,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
-| [taking-the-node-apart](taking-the-node-apart.md) | Which package and which goroutine owns each part of the node, and how the moves were checked. |
+| [taking-the-node-apart](taking-the-node-apart.md) | Which package or type owns each part of the storage node and of a member, and how the moves were checked. |
 | [resting-replicas](resting-replicas.md) | Why an idle node looks at no replica, and a restarted one wakes few. |
 | [waking-in-turn](waking-in-turn.md) | Why the return of a zone stopped transfers, and how idle ranges now yield. |
 | [elections-in-lists](elections-in-lists.md) | How thousands of idle ranges change their leaders without waking, and what else a lost zone cost. |

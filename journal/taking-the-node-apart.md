@@ -3,6 +3,7 @@
 `store.node` had 66 fields and 378 methods, only comments said which goroutine might touch a field, and the rules for registering nodes ran only inside a whole leader.
 The node's state is now split by goroutine, nine mechanisms and the registry have packages of their own, and the heartbeat is a type.
 The boundaries are checked by the compiler and by `internal/lint`, but the loop's own type is still large.
+[The members' `Node`](#the-members-node) was later split in the same way.
 
 ## Counts
 
@@ -73,3 +74,30 @@ It reported no race in `store`, `placement`, or the packages split from them. It
 - Two allowances for processes of 0.1.0 remain: `Fetches` in `leadership`, and the negotiation of pacing and detours in the fast lane. Both bits must be sent for as long as 0.1.1 is a peer.
 - The simulator's registry has no log, rebuilds or certificates, and the order of its calls is written a second time, beside `placement.Leader`.
 - Some calls into the guards of level 1 are in ordinary files. `level1_` marks the guards themselves.
+
+## The members' `Node`
+
+`leadership.Node` had 343 methods, each of which could reach all of its fields. Ten files judged whether a member was fit to lead, and the frontend imported the package only to count a majority.
+It now has 260, and the frontend no longer imports it. No behaviour has changed.
+
+| part | methods taken | its own state | what it may see |
+|---|---|---|---|
+| `peerTable` | 27 | what has been heard of each member | the time, the applied state, the command line |
+| `health` | 23 | calls, backlog, slowness, zones, stopping | the time, the applied state, the peers, the writes |
+| `contacts` | 9 | pauses, naps and sendings | the time, the peers, what the member has learnt |
+| `transfers` | 9 | the download | the time, the peers, six methods of `Node` |
+| `horizonWatch` | 4 | the decoded horizon | the applied state |
+| `State`, `memoryLog`, `detector`, `doubt`, `election`, `takeover`, `refusals` | 11 | as before | their arguments |
+
+| question | built | only weighed |
+|---|---|---|
+| How does `Node` reach a part? | By name, as in `n.peers.up(p)`. | By embedding. No call would have changed, but a reader could not see which part answers. |
+| How does a part learn the time and the state? | By pointers, which `New` sets. The compiler does not stop a part from writing through them. | As arguments. Hundreds of calls would have changed by hand. |
+| What moves to `quorum`? | The tally, the reply, the watch on polls, and `ServingState`, whose fields are now exported. | The tally alone. The frontend would still have imported `leadership`. |
+| Which durations become one? | Four, which meant the same as another or followed from one. | Others with equal values, such as three waits of 100 ms. They are tuned apart, so one name would mislead. |
+
+A script moved the methods, and rewrote the mutants' quotes in the same way. `groupsim` prints no digest, so an overlay added one: a sum of checksums over every `Ready`, with its messages, its write, the next wake-up and both kinds of poll reply.
+The digests were equal before and after in all 197 tests that were compared, over 22 million events. Those were the short scripted tests, and the storms at `-seeds 60`. The longest scripted tests were left out.
+
+Still open: `health` gathers the judgements, but each ailment keeps its own rule and thresholds, so failovers were not timed again. The steps that act on a judgement are still methods of `Node`, and so are `judge`, `judgeSlowness` and `fitToLead`.
+Packages `linkmap` and `trialcall` still judge by themselves.
