@@ -23,7 +23,7 @@ var observed = []string{
 
 	// The dashboard needs these too.
 	"GET /{$}", "GET /dashboard/", "GET /api/history", "GET /api/scene",
-	"GET /api/ranges", "GET /api/ranges/{id}",
+	"GET /api/ranges", "GET /api/ranges/{id}", "GET /api/nodes/{id}",
 }
 
 func errOnlyObserves(caller trust.Caller) error {

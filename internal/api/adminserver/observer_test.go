@@ -32,7 +32,7 @@ import (
 
 // observable is deliberately written apart from the list in package port, so that it checks that.
 var observable = regexp.MustCompile(`^GET /(|metrics|healthz|readyz|revocations|dashboard(/.*)?|` +
-	`api/(status|overview|history|scene|ranges(/[^/]+)?))$`)
+	`api/(status|overview|history|scene|ranges(/[^/]+)?|nodes/[^/]+))$`)
 
 // inSource returns what a pattern's group matches in the product's files with an extension. So the
 // tests below try a new path or protocol without being told of it.
@@ -93,14 +93,15 @@ func testObserving(s secured) {
 		read(n, "/healthz")
 		read(n, "/readyz")
 	}
-	id := regexp.MustCompile(`"id": ?(\d+)`).FindStringSubmatch(read(s.follower, "/api/ranges"))[1]
+	ranges := read(s.follower, "/api/ranges")
+	first := func(key string) string {
+		return regexp.MustCompile(`"` + key + `": ?(\d+)`).FindStringSubmatch(ranges)[1]
+	}
+	idAfter := map[string]string{"api/ranges/": first("id"), "api/nodes/": first("node")}
 	read(s.follower, "/")
 	read(s.follower, "/dashboard/main.js")
 	for _, path := range inSource(s, ".js", "fetchJSON\\([\"`](api/[a-z/]+)") {
-		if strings.HasSuffix(path, "/") {
-			path += id
-		}
-		read(s.follower, "/"+path)
+		read(s.follower, "/"+path+idAfter[path])
 	}
 
 	certs := filepath.Join(s.TempDir(), "ann")
