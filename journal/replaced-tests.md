@@ -1695,6 +1695,7 @@ These changes were not named above:
 |---|---|---|
 | The simulator's mutant "a leader serves before it has applied" | It also removes a read's wait for stored entries, which [now hides](bugs/forgotten-commit.md) that flaw from clients. | It is a larger fault, with the same verdict. |
 | The storage simulator's runs that switch the format level | They go on from level 2 to the newest, a few seconds later. | They meet more, and spend less time at level 2. |
+| The storage simulator's judge of evicted nodes | A damaged disk stays suspect while any other process is paused. In seed 120 of 1162a21f, a hung original woke for an instant and sent a stamp to a paused peer. The judge trusted the clone, since no peer held that stamp yet, and the peer then read it and exposed the clone. The manual says that both disks are set aside then. | As strict for disks that were never damaged. The next damage waits for the pause to end. With the change the seed passes, but its trace departs at 25.8 s, during that pause, and no longer has the eviction. |
 | The tests in `waking_test.go` | They schedule every replica themselves, with no head start for the lists. One peer's word that it took the node for dead no longer does that. | Yes. The assertions are unchanged. |
 | `TestAnswersToAPeerAreShort` | Its false list names range 1 in term 1, since the term 0 now takes a range out of a list. | Yes. |
 | `TestAnIdleNodeAsksNoReplicaAndSendsNoList` | It ages the acks where it deleted them, and `checkResting` also compares acks with the lists. | Stricter. |

@@ -95,6 +95,9 @@ func (p *Process) Pause() {
 	}
 }
 
+// IsPaused is also true of a process that has been killed.
+func (p *Process) IsPaused() bool { return p.resumed != nil }
+
 // Resume is SIGCONT. It does nothing to a process that has ended.
 func (p *Process) Resume() {
 	if p.resumed != nil && !p.closed {
