@@ -75,3 +75,26 @@ lists alone gave 30 s on a crowded machine, where 0.2.0 gave 16 s for the loss a
   The nodes' processor time before the fault hardly fell, so the guess is at best a part. How much longer a search now takes on a busy cluster was not measured.
 - **The pace follows the window of [waking](waking-in-turn.md),** from 64 to 128 ranges a tick. A node of 24,000 replicas therefore needs about 20 s to find them all unchanged after a restart.
 - **A list first counted as useful only if it had 32 lines.** Among hundreds of peers none has, so waking would have begun beside the lists. That was found by reading.
+
+## The last build
+
+These are single runs on a machine whose other cores were crowded, with every checked balance right. The targets are 1.5 s and 1 s at 24,000 replicas, 2 s at 48,000, and 3 s in 2+2+1.
+The worst of three runs was not measured.
+
+| scene | replicas on a node | fault | loss, s | return, s |
+|---|---|---|---|---|
+| A quarter of a core for each node, as above | 24,000 | cut off | 1.5 | 0.7 |
+| | | frozen | 1.1 | 0.9 |
+| | 48,000 | cut off | 1.9 | 1.9 |
+| | | frozen | **2.7** | **2.7** |
+| `bench zone-loss` on 12 cores | 24,000 | cut off | 1.1 | 0.2 |
+| | | frozen | 1.1 | 0.2 |
+| The same, with `--zones 2+2+1` | 24,000 | frozen | 2.9 | 0.5 |
+| | | killed | **4.1** | 0.5 |
+
+At 256 ranges a tick, on 8 cores of a quiet machine, the benchmark gave 1.2 s and 0.6 s with 48,000 replicas for a zone that was cut off, 0.6 s and 0.3 s for a killed one, and 3.0 s and 0.7 s in 2+2+1.
+
+**In 2+2+1 the median transfer takes 1.1 to 1.5 s for as long as the zone is away,** where `bench zones` has 0.4 s. These transfers each meet two ranges for the first time, and so need
+lookups, pins and wakes across 30 ms. That was not traced. One run with pins ahead had a median of 0.7 s, so they may yet pay there.
+
+The benchmark at first struck 5 s after `status` said HEALTHY. With 192,000 ranges, transfers then still waited for up to 11 s before their first call, probably for routes. It now waits for calm, and that slow start is open.
