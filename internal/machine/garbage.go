@@ -8,12 +8,16 @@ type GarbageBudget struct {
 	minBytes uint64
 	// heapDivisor allows this fraction of the live heap, if that is more.
 	heapDivisor uint64
+	// scanFactor allows this multiple of what a collection has to scan, if that is more.
+	scanFactor uint64
 }
 
 var (
 	// FrontendGarbage is for members and relays. A leader of 500 storage nodes makes about 12 MB
 	// of garbage a second, and holds 1.2 GB for 4 million ranges (journal/collections.md).
-	FrontendGarbage = GarbageBudget{minBytes: 96 << 20, heapDivisor: 12}
+	// Thousands of connections make each collection hold requests up, so those are made rarer
+	// (journal/stalls-at-the-peak.md).
+	FrontendGarbage = GarbageBudget{minBytes: 96 << 20, heapDivisor: 12, scanFactor: 2}
 	// StorageGarbage is for storage nodes, which make garbage with every request.
-	StorageGarbage = GarbageBudget{minBytes: 160 << 20, heapDivisor: 3}
+	StorageGarbage = GarbageBudget{minBytes: 160 << 20, heapDivisor: 3, scanFactor: 1}
 )

@@ -55,7 +55,7 @@ type pace struct {
 func (b GarbageBudget) paceFor(heap heapSizes, limitBytes uint64) pace {
 	// The runtime takes the percentage of the live heap and the stacks, but of 4 MiB at least.
 	base := max(heap.live+heap.stacks, 4<<20)
-	garbage := max(heap.scanned, b.minBytes, heap.live/b.heapDivisor)
+	garbage := max(b.scanFactor*heap.scanned, b.minBytes, heap.live/b.heapDivisor)
 	return pace{
 		percent:    max(int(100*garbage/base), 1),
 		limitBytes: min(limitBytes, 2*(heap.held+garbage)),
