@@ -1,7 +1,9 @@
 package cores
 
 import (
+	"cmp"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 type linux struct {
 	// threads has the ID of each loop's thread.
 	threads []int
+	// allProcessors is what GOMAXPROCS was before it was first limited, or zero until then.
+	allProcessors int
 	// The rest is what the last call of measure read.
 	at      time.Time
 	process float64
@@ -95,6 +99,11 @@ func (h *linux) arrange(pinned, spare []int) {
 	// A thread that Go starts during the first walk may inherit the cores of before.
 	_ = machine.EachThread(move)
 	_ = machine.EachThread(move)
+}
+
+func (h *linux) limitProcessors(most int) {
+	h.allProcessors = cmp.Or(h.allProcessors, runtime.GOMAXPROCS(0))
+	runtime.GOMAXPROCS(min(cmp.Or(most, h.allProcessors), h.allProcessors))
 }
 
 func setOf(cores []int) (set unix.CPUSet) {

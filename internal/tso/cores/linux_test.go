@@ -72,3 +72,14 @@ func TestTheKernelSaysWhatTheLoopsHaveUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitOnProcessorsNeverAddsAnyAndIsUndone(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	var h linux
+	for _, step := range []struct{ most, want int }{{6, 6}, {7, 7}, {20, 8}, {6, 6}, {0, 8}} {
+		h.limitProcessors(step.most)
+		if got := runtime.GOMAXPROCS(0); got != step.want {
+			t.Errorf("a limit of %d leaves %d processors", step.most, got)
+		}
+	}
+}

@@ -25,8 +25,15 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 			File: dir + "sharer.go", Old: "max(2*s.lastRest, firstRest)", New: "firstRest",
 			Says: "beside a stranger",
 		},
+		"TestGoKeepsToItsShare": {
+			File: dir + "sharer.go", Old: "u.othersRan < busyOthers*u.loopsRan", New: "true",
+			Says: "with work over connections",
+		},
+		"TestEveryLoopAndRaft": {
+			File: dir + "sharer.go", Old: ", s.loops+2)", New: ")", Says: "leaves 7 processors",
+		},
 		"TestNothingIsPinned": {
-			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
+			File: dir + "sharer.go", Old: "|| u.loopsRan > u.othersRan", New: "|| true",
 			Says: "with busier threads",
 		},
 	} {

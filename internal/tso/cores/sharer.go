@@ -28,6 +28,11 @@ const (
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
 	longestRest = 2400
+	// Beside its loops for gateways, a frontend keeps a Go processor for polls, and two for all else.
+	extraProcessors = 3
+	// It takes all back once the other threads run busyOthers times as much as the loops. That is
+	// about 1 after an election, and 8 for PD's clients (journal/stalls-at-the-peak.md).
+	busyOthers = 2
 )
 
 // host is the machine, as a Sharer sees it.
@@ -41,6 +46,8 @@ type host interface {
 	measure() (usage, error)
 	// arrange pins the first loops to a core each, and keeps all other threads on the spare cores.
 	arrange(pinned, spare []int)
+	// limitProcessors lowers GOMAXPROCS, or puts it back if given zero. It stops the world.
+	limitProcessors(most int)
 }
 
 // usage is in cores, as means over a period.
@@ -80,6 +87,8 @@ type peak struct {
 	calm   int
 	// resting counts down the reviews of a rest, which began with lastRest.
 	resting, lastRest int
+	// processors is what the host was last given for limitProcessors.
+	processors int
 }
 
 // NewSharer takes the IDs of all loops' threads, of which the first so many can serve gateways, and
@@ -113,6 +122,8 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	if isFirst || err != nil {
 		return loops, len(s.pinned) > 0
 	}
+	// Even if every loop is busy, one processor must be left for Raft.
+	s.fitProcessors(u, max(share+1, loops+extraProcessors, s.loops+2))
 	if len(s.pinned) > 0 {
 		s.giveWay(u, loops-fewest)
 	} else {
@@ -138,6 +149,23 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 func (s *Sharer) MakeRoom() {
 	s.resting = max(s.resting, firstRest)
 	s.arrange(false)
+}
+
+// fitProcessors limits Go's processors while the loops do most of the work.
+func (s *Sharer) fitProcessors(u usage, enough int) {
+	isLimited := s.processors != 0
+	if u.loopsRan > u.othersRan || (isLimited && u.othersRan < busyOthers*u.loopsRan) {
+		s.setProcessors(enough)
+	} else {
+		s.setProcessors(0)
+	}
+}
+
+func (s *Sharer) setProcessors(most int) {
+	if most != s.processors {
+		s.processors = most
+		s.host.limitProcessors(most)
+	}
 }
 
 // share takes a seat, and returns this frontend's part of all the cores but one.
@@ -257,6 +285,7 @@ func (s *Sharer) arrange(mayConfine bool) {
 // leave undoes everything.
 func (s *Sharer) leave() {
 	s.arrange(false)
+	s.setProcessors(0)
 	if s.seat != nil {
 		_ = s.seat.Close()
 	}

@@ -22,7 +22,7 @@ type fakeProcess struct {
 	idle    float64
 	// hasStrangers makes even pinned loops wait.
 	hasStrangers, isOffPeak bool
-	loops                   int
+	loops, processors       int
 	pinned, spare           []int
 }
 
@@ -34,6 +34,7 @@ func (free heldName) Close() error {
 }
 
 func (p *fakeProcess) allowed() []int           { return p.cores }
+func (p *fakeProcess) limitProcessors(most int) { p.processors = most }
 func (p *fakeProcess) isTaken(name string) bool { return p.machine.names[name] }
 
 func (p *fakeProcess) arrange(pinned, spare []int) {
@@ -248,5 +249,38 @@ func TestLoopsLeaveCoresThatAStrangerUses(t *testing.T) {
 	}
 	if pinnedFor == 0 || pinnedFor > 10 {
 		t.Errorf("beside a stranger, the loops were pinned in %d reviews of 2000", pinnedFor)
+	}
+}
+
+func TestGoKeepsToItsShareWhileTheLoopsDoMostOfTheWork(t *testing.T) {
+	m := newMachine(3, 10, 4)
+	p := m.processes[0]
+	expect := func(when string, othersRan float64, want int) {
+		t.Helper()
+		p.usage.othersRan = othersRan
+		m.review(4)
+		if p.processors != want {
+			t.Fatalf("%s, the limit on processors is %d, and not %d", when, p.processors, want)
+		}
+	}
+	expect("at the peak", 0.2, 6)
+	p.sharer.MakeRoom()
+	expect("after an election", 2.5, 6)
+	expect("with work over connections", 5, 0)
+	expect("with less of that", 2.5, 0)
+	expect("at the peak again", 0.2, 6)
+	p.isOffPeak = true
+	expect("off peak", 0.2, 0)
+}
+
+func TestEveryLoopAndRaftKeepAProcessor(t *testing.T) {
+	for _, c := range []struct{ frontends, cores, loops, want int }{
+		{1, 32, 8, 32}, {1, 4, 2, 5}, {3, 4, 2, 4}, {5, 20, 8, 10},
+	} {
+		m := newMachine(c.frontends, c.cores, c.loops)
+		m.review(4)
+		if got := m.processes[0].processors; got != c.want {
+			t.Errorf("%+v leaves %d processors", c, got)
+		}
 	}
 }
