@@ -255,7 +255,6 @@ func (c *choice) compareStandbys(a, b *Frontend) int {
 	return cmp.Or(
 		trueFirst(a == c.overtaker, b == c.overtaker),
 		trueFirst(!c.roster.sparesForRelays(a), !c.roster.sparesForRelays(b)),
-		trueFirst(!a.owesAnswer, !b.owesAnswer),
 		trueFirst(!a.slow, !b.slow),
 		cmp.Compare(b.tier, a.tier),
 	)

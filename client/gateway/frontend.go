@@ -71,8 +71,6 @@ type Frontend struct {
 	// slow says that it clearly lost its last race, or that the gateway left it for being slow.
 	// raced is false until a race on this session has been settled.
 	slow, raced bool
-	// owesAnswer says that it has answered nothing since it was last asked.
-	owesAnswer bool
 	// racedAt is when its last race began, and raceAt is when its next is due.
 	racedAt, raceAt time.Duration
 	// score is its races won, less those lost, in the present trial.

@@ -262,7 +262,6 @@ func (g *Gateway[T]) sendRetry(now time.Duration, to *Frontend, b batch.Batch) {
 }
 
 func (g *Gateway[T]) send(now time.Duration, to *Frontend, b batch.Batch) {
-	to.owesAnswer = true
 	lost := to.sent.note(now, b)
 	if lost && to == g.choice.current {
 		g.hedger.lossyUntil = now + lossMemory
@@ -314,7 +313,6 @@ func (g *Gateway[T]) Answer(
 ) Outcome {
 	outcome := Outcome{Retries: g.retries, More: true}
 	useful := g.queue.IsOpen(answer.Serial)
-	from.owesAnswer = false
 	sent, known := from.sent.take(answer.Serial)
 	if from == g.choice.failedOverFrom && (!known || now-sent.at >= stalledAfter) {
 		g.choice.noteWaking(now)
