@@ -30,7 +30,7 @@ A second hump follows 150 to 500 ms after a leader's fault, when its successor t
 | That, and hedges by the round trip | 35, 54 | 35 | 35 |
 | That, and six processors | 39, 58 | 42, 42 | |
 
-The host withheld 0.15 to 0.6 cores in these. **Nearly all of the gain is in the second row.** A linger of 21 ms had outlasted each fault by seconds, and frontends dropped a third of the Asks of gateways that obeyed them.
+The host withheld 0.15 to 0.6 cores in these. **Nearly all of the gain is in the second row.** A linger of 21 ms had outlasted each fault by seconds, and frontends dropped Asks of gateways that obeyed them.
 
 ### Hedges
 
@@ -43,7 +43,7 @@ A hedge waited for twice the cost of a batch, and that includes the frontend's p
 | 30 | 61 | 39 | 92 | 54 | 65 |
 | 50 | 97 | 59 | 170 | 74 | 74 |
 
-The third column was read with silent standbys last too. That rule lowered the p99 under loss from 14 to 8 ms at the shortest pause, but no stall, and left a quiet gateway outside its zone in one seed of six. "gateway: retry last at a standby that owes an answer" has it,
+Without loss, the new figures were read with silent standbys last too. That rule lowered the p99 under loss from 14 to 8 ms at the shortest pause, but no stall, and left a quiet gateway outside its zone in one seed of six. "gateway: retry last at a standby that owes an answer" has it,
 and the next commit removes it. A longest delay of 12 ms was tried only on the noisiest host, which showed nothing.
 
 ## Gateways of 0.2.0

@@ -82,7 +82,9 @@ func TestASmallHeapsPercentageHasABackstop(t *testing.T) {
 
 // These are the heaps of a member with 830 of PD's clients, and of a leader of 4 million ranges.
 func TestOnlyAHeapOfConnectionsGetsMoreGarbage(t *testing.T) {
-	for _, c := range []struct{ liveMiB, scannedMiB, percent uint64 }{{170, 77, 90}, {1260, 46, 8}} {
+	for _, c := range []struct{ liveMiB, scannedMiB, percent uint64 }{
+		{170, 77, 90}, {1260, 46, 8},
+	} {
 		heap := heapSizes{live: c.liveMiB << 20, scanned: c.scannedMiB << 20}
 		if got := FrontendGarbage.paceFor(heap, math.MaxInt64); got.percent != int(c.percent) {
 			t.Errorf("%+v gets a GOGC of %d%%", c, got.percent)

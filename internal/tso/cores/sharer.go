@@ -28,7 +28,7 @@ const (
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
 	longestRest = 2400
-	// Beside its loops for gateways, a frontend keeps a Go processor for polls, and two for all else.
+	// Beside its loops for gateways, a frontend keeps a Go processor for polls, and two for others.
 	extraProcessors = 3
 	// It takes all back once the other threads run busyOthers times as much as the loops. That is
 	// about 1 after an election, and 8 for PD's clients (journal/stalls-at-the-peak.md).
