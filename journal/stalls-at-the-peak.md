@@ -1,7 +1,7 @@
 # Stalls at the peak, and what had become slower than in 0.2.0
 
 **Summary.** [One comparison](runs/peak-with-tickets.md) found longer stalls than in 0.2.0, and longer waits for its gateways and for PD's client. We traced each. The lease moves in about 15 ms, and the rest of a stall was the
-gateways' pause, paid twice, and dropped batches. The other two came from collections. SUMMARY
+gateways' pause, paid twice, and dropped batches. The other two came from collections. **Stalls are now 33 to 58 ms unless the host is very noisy, so the goal of 30 is missed.** PD's client is level with 0.2.0, and still misses its target. Old gateways wait a few ms longer than on their own servers, and no longer twice as long.
 
 ## Conditions
 
@@ -50,7 +50,7 @@ and the next commit removes it. A longest delay of 12 ms was tried only on the n
 
 They keep 10,000 connections at each member, so a collection scans 160 MiB. Their slow periods were [spells](spells.md), which servers of 0.2.0 have too: three periods of eight had a p99 of over 200 ms on the new servers, and one of four on the old. No loop was pinned in the one that we read.
 
-A member on 10 cores has 15 of Go's processors, and a collection marks on all that are idle. So while the loops do most of the work, GOMAXPROCS now falls to the frontend's share of the cores, which is 6 here. One member was made to collect in each second:
+A member on 10 cores has 15 of Go's processors, and a collection marks on all that are idle. So while its loops are pinned, GOMAXPROCS now falls to the cores that it can use, and one more. One member was made to collect in each second. Loops were pinned on the quiet host, and seldom on the noisy one.
 
 | processors | p99, ms | longest wait, ms | on a host that withheld 2 to 9 cores: p99, ms | its requests over TCP, in thousands |
 |---|---|---|---|---|
@@ -60,6 +60,20 @@ A member on 10 cores has 15 of Go's processors, and a collection marks on all th
 | 15, and copies over TCP are dropped while datagrams come | | | 104, 163 | 3, 2 |
 
 Dropping copies was not kept, since a copy is all that helps a gateway whose answers are blocked.
+
+We first kept that limit for as long as the loops did most of the work, pinned or not ("cores: keep Go to the frontend's share of the cores at the peak"). **That starved lookups in storms and failovers,** so the limit now ends with the pins.
+These took turns in one cluster, on a host that withheld 0.4 to 2.4 cores. Times are in ms.
+
+| | no limit | that limit |
+|---|---|---|
+| No fault: p99 | 9.0, 9.3 | 8.8, 13.0, 9.2, 7.7 |
+| Frozen leader: stall | 33 | 55, 46 |
+| Killed leader: stall | 80 | 57 |
+| The same: longest lookup | 289 | 696 |
+| Killed follower: stall | 54 | 40 |
+| The same: longest lookup | 95 | 647 |
+| A storm of cold routers: other lookups' p99 | 127 | 651 |
+| A storm of gRPC callers: routes a second | 4,476 | 1,271 |
 
 ## PD's client
 
@@ -77,7 +91,21 @@ These are 2,500 even gateways at 1.5 million a second, on a quiet host.
 So only collections matter. Each member made one every 5 s, since its budget of garbage had fallen from 160 to 96 MiB. The garbage has no one source. A member may now gather twice what it has to scan, which is 154 MiB here, and changes nothing
 at 4 million ranges. **Even without collections the target of 30 ms is missed.** A message costs the members about 43 µs, half of it in the kernel, and the generator's own lag is 4 ms.
 
-RESULT
+Off peak, 25 clients at 15,000 a second had a median of 0.56 ms. With three sites 20 ms apart, 90 clients had a p99 of 42.5 ms in each of three periods. [PD's figures](stock-shortcut.md#off-peak-and-without-zones) are 0.5 to 0.7 and 45, and PD was not run again.
+
+## Against 0.2.0
+
+These are single runs, the new servers first, with the first form of the limit. **The host was noisier for the new servers,** at 0.3 to 0.8 withheld cores against 0.2 to 0.3.
+
+| ms | new servers | servers of 0.2.0 |
+|---|---|---|
+| Gateways of 0.2.0: p99 | 18.7, 15.9, 21.1 | 13.2, 13.6, 30.6 |
+| The same: median | 4.3, 4.2, 5.5 | 2.5, 2.5, 5.2 |
+| PD's client for 15 s: p99 | 57 | 56 |
+| The same: median | 17.8 | 19.6 |
+
+So the spells have gone from these runs, but **old gateways still wait about 2 to 5 ms longer in calm periods.** We suspect the pins: in another run the members had pinned 6 or 7 loops, where 0.2.0 runs 9 unpinned ones.
+The gain from rarer collections for PD's client did not show in that one pair.
 
 ## The term that jumped
 
@@ -100,6 +128,7 @@ So an ordinary kill took no floor, and a kill just after a long pause on a noisy
 
 - **Blocked UDP at the peak** stalls for 2.5 s. By arithmetic, 10,000 handshakes take 10 cores 1.6 s. Standing connections would cure that, at the price that [tickets](tickets.md) removed.
 - **A frozen leader that has lately had a backlog** of handshakes or lookups is replaced after 400 ms, and not 100. That happened in three freezes of five, each soon after a member's restart. Lookups then waited for up to 1.1 s, and timestamps no longer than usual.
+- **A member's return** stalled gateways for 28 to 393 ms, and so often for longer than its loss. It was not traced.
 - **[Throttled followers](bugs/throttled-followers-stop-timestamps.md)** still stop timestamps. We found no rule that tells their pauses from a rollback.
 
 ## Wrong guesses

@@ -24,9 +24,9 @@
 //   - Pinned loops still wait, so their cores are shared with a stranger. It stops likewise.
 //   - The leader changes. The election, and then the new leader, need every core that they can get.
 //
-// Pinned or not, a frontend near the peak also lowers GOMAXPROCS to its share of the cores. A
-// collection marks on every idle processor, and a loop that Go has preempted waits behind all those
-// threads.
+// While its loops are pinned, a frontend also lowers GOMAXPROCS to the cores that it can use. A
+// collection marks on every idle processor, and a loop that Go has preempted needs a spare core to
+// be resumed, so it would wait behind all those threads.
 //
 // journal/own-cores.md and journal/stalls-at-the-peak.md have the measurements.
 package cores

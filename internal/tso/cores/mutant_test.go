@@ -25,15 +25,15 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 			File: dir + "sharer.go", Old: "max(2*s.lastRest, firstRest)", New: "firstRest",
 			Says: "beside a stranger",
 		},
-		"TestGoKeepsToItsShare": {
-			File: dir + "sharer.go", Old: "u.othersRan < busyOthers*u.loopsRan", New: "true",
-			Says: "with work over connections",
+		"TestGoHasFewerProcessors": {
+			File: dir + "sharer.go", Old: "s.setProcessors(0)\n\t\treturn", New: "return",
+			Says: "after an election",
 		},
 		"TestEveryLoopAndRaft": {
-			File: dir + "sharer.go", Old: ", s.loops+2)", New: ")", Says: "leaves 7 processors",
+			File: dir + "sharer.go", Old: ", s.loops+2)", New: ")", Says: "leaves 9 processors",
 		},
 		"TestNothingIsPinned": {
-			File: dir + "sharer.go", Old: "|| u.loopsRan > u.othersRan", New: "|| true",
+			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
 			Says: "with busier threads",
 		},
 	} {

@@ -28,11 +28,6 @@ const (
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
 	longestRest = 2400
-	// Beside its loops for gateways, a frontend keeps a Go processor for polls, and two for others.
-	extraProcessors = 3
-	// It takes all back once the other threads run busyOthers times as much as the loops. That is
-	// about 1 after an election, and 8 for PD's clients (journal/stalls-at-the-peak.md).
-	busyOthers = 2
 )
 
 // host is the machine, as a Sharer sees it.
@@ -122,8 +117,6 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	if isFirst || err != nil {
 		return loops, len(s.pinned) > 0
 	}
-	// Even if every loop is busy, one processor must be left for Raft.
-	s.fitProcessors(u, max(share+1, loops+extraProcessors, s.loops+2))
 	if len(s.pinned) > 0 {
 		s.giveWay(u, loops-fewest)
 	} else {
@@ -139,26 +132,21 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 		s.pin(0, nil)
 	}
 	s.arrange(isForLoops)
-	if len(s.pinned) > 0 {
-		return len(s.pinned), true
+	if len(s.pinned) == 0 {
+		s.setProcessors(0)
+		return loops, false
 	}
-	return loops, false
+	// Each core gets a processor, and so does the loop for polls. Even if every loop is busy, one
+	// must be left for Raft.
+	s.setProcessors(max(len(s.pinned)+len(s.spare)+1, s.loops+2))
+	return len(s.pinned), true
 }
 
-// MakeRoom gives the other threads every core at once, and for a rest.
+// MakeRoom gives the other threads every core at once, and for a rest. They get Go's processors
+// only at the next Review, since that stops the world, and an election must not wait for it.
 func (s *Sharer) MakeRoom() {
 	s.resting = max(s.resting, firstRest)
 	s.arrange(false)
-}
-
-// fitProcessors limits Go's processors while the loops do most of the work.
-func (s *Sharer) fitProcessors(u usage, enough int) {
-	isLimited := s.processors != 0
-	if u.loopsRan > u.othersRan || (isLimited && u.othersRan < busyOthers*u.loopsRan) {
-		s.setProcessors(enough)
-	} else {
-		s.setProcessors(0)
-	}
 }
 
 func (s *Sharer) setProcessors(most int) {

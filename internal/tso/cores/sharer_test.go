@@ -252,30 +252,31 @@ func TestLoopsLeaveCoresThatAStrangerUses(t *testing.T) {
 	}
 }
 
-func TestGoKeepsToItsShareWhileTheLoopsDoMostOfTheWork(t *testing.T) {
+func TestGoHasFewerProcessorsOnlyWhileLoopsArePinned(t *testing.T) {
 	m := newMachine(3, 10, 4)
 	p := m.processes[0]
-	expect := func(when string, othersRan float64, want int) {
+	expect := func(when string, want int) {
 		t.Helper()
-		p.usage.othersRan = othersRan
-		m.review(4)
 		if p.processors != want {
 			t.Fatalf("%s, the limit on processors is %d, and not %d", when, p.processors, want)
 		}
 	}
-	expect("at the peak", 0.2, 6)
+	m.review(4)
+	expect("at the peak", 6)
 	p.sharer.MakeRoom()
-	expect("after an election", 2.5, 6)
-	expect("with work over connections", 5, 0)
-	expect("with less of that", 2.5, 0)
-	expect("at the peak again", 0.2, 6)
+	expect("during an election", 6)
+	m.review(1)
+	expect("after an election", 0)
+	m.review(firstRest + 4)
+	expect("at the peak again", 6)
 	p.isOffPeak = true
-	expect("off peak", 0.2, 0)
+	m.review(1)
+	expect("off peak", 0)
 }
 
 func TestEveryLoopAndRaftKeepAProcessor(t *testing.T) {
 	for _, c := range []struct{ frontends, cores, loops, want int }{
-		{1, 32, 8, 32}, {1, 4, 2, 5}, {3, 4, 2, 4}, {5, 20, 8, 10},
+		{1, 32, 8, 33}, {1, 4, 2, 5}, {3, 4, 2, 4}, {3, 20, 8, 10},
 	} {
 		m := newMachine(c.frontends, c.cores, c.loops)
 		m.review(4)
