@@ -1,11 +1,12 @@
 package frontend
 
 // An Open takes ten times as long as an Ask, and allocates. So a loop only copies it into a queue,
-// as it does an errand, and one goroutine does the rest. CheckIns, and datagrams whose session is
+// as it does an errand, and a goroutine does the rest. CheckIns, and datagrams whose session is
 // unknown, have queues of their own, so that a flood of one kind drops none of the others.
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,9 @@ type ticketDesk struct {
 	// queuedCheckIns counts them by the bucket of their identity.
 	queuedCheckIns [buckets]atomic.Int32
 	packet         fastlane.Packet
-	repeats        ticketed.Repeats
+	// These belong to the goroutine for Opens.
+	opened  fastlane.Packet
+	repeats ticketed.Repeats
 }
 
 // envelope is a datagram without its body. It has no pointer, so the collector skips the queues.
@@ -155,14 +158,16 @@ func (s *session) admitCheckIn(now time.Duration, serial uint64) bool {
 	return s.checkIns.admit(now, serial, checkInCost)
 }
 
-// run serves the queues until ctx ends. It sleeps whenever it has emptied them, so that under load
-// the loops need not wake a thread for each datagram.
+// run serves the queues until ctx ends. Opens have a goroutine of their own, since each session's
+// first CheckIn would otherwise hold up the rest of a fleet. Each goroutine sleeps whenever it has
+// emptied its queues, so that under load the loops need not wake a thread for each datagram.
 func (d *ticketDesk) run(ctx context.Context) {
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	opening.Go(func() { d.serveOpens(ctx) })
 	var l letter
 	for {
 		select {
-		case l = <-d.opens:
-			d.open(&l)
 		case l = <-d.checkIns:
 			d.queuedCheckIns[l.bucket].Add(-1)
 			d.checkIn(&l)
@@ -172,7 +177,22 @@ func (d *ticketDesk) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if len(d.opens)+len(d.checkIns)+len(d.strays) == 0 {
+		if len(d.checkIns)+len(d.strays) == 0 {
+			time.Sleep(minRound / 2)
+		}
+	}
+}
+
+func (d *ticketDesk) serveOpens(ctx context.Context) {
+	var l letter
+	for {
+		select {
+		case l = <-d.opens:
+			d.open(&l)
+		case <-ctx.Done():
+			return
+		}
+		if len(d.opens) == 0 {
 			time.Sleep(minRound / 2)
 		}
 	}
@@ -191,7 +211,7 @@ func (d *ticketDesk) open(l *letter) {
 		return
 	}
 	t.called = l.called.Source()
-	answer, isOpened := t.door.Open(&d.packet, issuer.Issuer, ticketed.Open{
+	answer, isOpened := t.door.Open(&d.opened, issuer.Issuer, ticketed.Open{
 		Frame: l.frame(), From: l.from.AddrPort(), Nonce: fastlane.NewNonce(),
 		Now: t.frontend.config.Machine.Now(), Wall: time.Now(), Offer: t.offer(issuer.cluster),
 	})
