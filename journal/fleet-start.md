@@ -66,6 +66,20 @@ These are single runs.
 
 **The higher floor has a price.** The members' cores are now full during the start, so the gateways that have started wait four times as long as usual for 5 s. Before, half of the fleet had no timestamps at all for 5 s more.
 
+## A member's restart
+
+A restarted member opened only about 6,000 sessions a second, on one goroutine that also answered each one's first CheckIn. Opens now have a goroutine of their own.
+These builds alternated, and each run had three restarts and no fleet's start before them. The time includes about 0.3 s for the process to start. **The target of 1 s is still missed.**
+
+| nine in ten are back after, s | one goroutine | two |
+|---|---|---|
+| T | 1.6, 1.4, 1.4 | 1.3, 1.1, 1.2 |
+| T, while the host withheld 0.5 cores, and then 2 to 3 | 1.7, 1.5, 1.6 | 1.9, 2.4, 1.9 |
+| G | 2.7, 2.7, 1.4 | 1.8, 1.5, 1.2 |
+| 100,000 light gateways: all are served; all are back | unfinished at 32 | 14; 7.7 |
+
+The light gateways' 32 s cover both their start and a member's restart. We did not find out whether the two unfinished runs were stuck, or only slow.
+
 ## Wrong guesses
 
 - That G was bound by the gate too. Its floor and its processors ran out at nearly the same rate.
@@ -76,3 +90,15 @@ These are single runs.
 
 `majority-off` still takes 6 to 9 s to the usual p99. Timestamps resume about a second after the members start. The generator then delivers the 22 million requests that have waited, at up to 11 million a second,
 and for longer at the busiest gateway's one core. We did not change the generator to drop them, so the row still says little about the members.
+
+## One chooser of paths was not built
+
+The plan was to delete what tickets replace, and to end with a smaller client. It has 26,400 lines, against 20,100 in 0.2.0. Only the search for a detour
+[now uses the links' evidence](bugs/routes-behind-only-a-relay.md). We read the rest, and deleted none of it:
+
+| part | who still needs it |
+|---|---|
+| Held polls, tunnels, and the search for keys | Not only servers of 0.2.0. A client `WithoutDatagrams` and a `Router` without a `Client` have no wallet, and hear the members only so. They would have to apply for admissions first. |
+| Tunnels for lookups | A gateway that has no session with the leader, since a relayed lookup is tagged under that session's key. |
+| The intake | Gateways of 0.2.0, and a fleet that is switched on with the members. |
+| The two ways of relaying lookups | They could be one, which would save about 80 lines. But a small fleet hedges to the leader after 100 ms, and a large one must not. |

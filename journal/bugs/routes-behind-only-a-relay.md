@@ -8,7 +8,7 @@
 
 **Cause.** A Router opens a tunnel through a relay only if the members are out of reach, since a fleet's tunnels would overload a leader that is merely busy. Its only evidence was that no member's roster had come for 8 s. Timestamps had better: a member answers a link's probe within 60 ms, even if it is busy or has no leader.
 
-**Fix.** A lookup that has waited for 250 ms probes the members, and takes a detour once none answers (`Client.isCutFromMembers`).
+**Fix.** A lookup that has waited for 250 ms probes the members, and takes a detour once none answers (`Client.isCutFromMembers`). In one run each of the scene, on crowded cores, the longest lookup took 0.66 s, against 7.3 s without that.
 
 A Router also forgot a relay as soon as one list of a member left it out. If that relay was only restarting, and the Router then lost the members, it had no way left. It now remembers such a relay for four minutes, which replaced three lists of relays by one.
 
