@@ -22,6 +22,8 @@ Gateways took 907,000 timestamps in three runs with three keepers.
 | All keepers are drained beside three storage nodes. | No wait was over 55 ms. |
 | `meridian ready` on a keeper. | It said "404 page not found". |
 
+The advice and the probe were mended in 4689d61a.
+
 ## The agent, at 547a6a9c and 4600f8de
 
 A Python gateway was written from [the page](../../docs/agent.md) alone, and worked at the first try. Three of those, on two agents, took 63,000 timestamps and 37,000 routes amid splits and merges.
@@ -40,6 +42,8 @@ Two things were found:
 
 - **The Python client deadlocked for good,** past its timeouts, once the cyclic collector closed an abandoned generator that had a hold.
 - An agent whose certificate was revoked let its callers wait, logged nothing for 5 minutes, and then gave a wrong cause.
+
+Both were mended in f2192594. The first script then ran to its end, and the second was not repeated.
 
 ## An engine of one's own, at 2781d7df
 
