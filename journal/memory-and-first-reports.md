@@ -1,7 +1,7 @@
 # A member's memory, and the first reports
 
 **Summary.** At 4 million ranges a member took 2.6 GiB, and their first reports took 55 to 79 s. It now takes 1.5 GiB, because a range is a quarter smaller, gateways keep no
-connections, and the garbage is a twelfth of the heap and not a third. **First reports take 31 to 41 s, and miss their target of 25.**
+connections, and the garbage is a twelfth of the heap and not a third. **First reports take 28 to 41 s, and miss their target of 25.**
 
 ## The bytes of a range
 
@@ -74,6 +74,7 @@ and the leader's inserts stay within about 130,000 ranges. In `BenchmarkFlood`, 
 |---|---|---|
 | three runs side by side on a VM, with 10 cores each | 52.6 | 40.9, 40.3 |
 | on the same VM, beside runs that were at other stages | 52.1 | 32.3, 30.5 |
+| three side by side on another VM | | 28.9, 28.4, 28.3 |
 | on a crowded machine | 43.3 | 42.7 |
 
 The crowded machine showed no gain, and there even the nodes' records missed the caches. In its profile the prefetching of places fell from 2.8 s in 18 to 1.2. What is left is flat, and three tenths of the time go to

@@ -48,7 +48,8 @@ These had the same command. The VM ran three side by side, on a noisy host. The 
 By the profile, the first change leaves 1.3 s of the 3.0 that were on one core. Its gain in whole runs is within their noise, and **the target of 6 s is still missed.** The copy and the load still follow each other.
 
 On the VM, three starts after the moves took 1.2, 1.3 and 3.8 s. A traced slow start had waited 1.2 s for the answer to its first poll. A server that nobody polls keeps no edition, and must first copy all 120 MB,
-and the event kept only one follower polled. That probably explains the slow starts above too. The event now keeps ten gateways, as any fleet would. The first gateway at an idle server still waits.
+and the event kept only one follower polled. We took that for the cause, and the event now keeps ten gateways, as any fleet would. But three more starts on a VM took 0.44, 1.73 and 1.81 s.
+**So the slow starts are not explained, and the target of 0.5 s is missed.** Those with a current file then took 0.15, 0.18 and 0.36 s.
 
 The new gateway's wait after a failover is the benchmark's: it asks only once the killed process is gone. That took 0.38, 0.44 and 0.48 s, and the route came 0.16, 0.02 and 0.03 s later. The load's longest lookups took 0.22, 0.40 and 0.26 s.
 
@@ -115,3 +116,6 @@ among 16,000 pages. So it would seldom hit a page twice. A gateway loads everyth
 
 In one run of `bench all --ranges 400000 --events fleet-start,steady`, on 32 cores, 10,000 gateways without saved routes were all served after 10.7 s. The p99 of lookups was 25 ms before,
 319 ms during the start, and 29 ms in the 4 s after it. The generator's lookups do not use the cache, so every one is a miss. A fleet that all asks for the whole feed, with no files, is as slow as ever.
+
+Later, at the whole target on a VM, the fleet started twice in one run, and was all served after 5.4 s each time. The p99 of lookups was 54 ms before, on a noisy host, 1.4 and 1.1 s during the starts,
+and 31 and 21 ms in the 4 s that followed each. So lookups alone meet the target of 10 s. The keys follow Zipf's law, with the same popular ranges for all gateways, which matters little while no lookup is cached.

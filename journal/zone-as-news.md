@@ -13,12 +13,15 @@ The VM had 32 cores, and ran three of these side by side on 10 each. The others 
 |---|---|---|---|---|---|---|
 | before, on the VM | 50.6 | 50.6 | 66.3 | 66.3 | | |
 | after, on the VM | 3.3 | 42.6 | 5.3 | 49.4 | 4.6 | 594 |
+| after, on another VM | 3.0 | 43.6 | 4.6 | 62.8 | 3.8 | 250 |
+| the same | 3.0 | 41.9 | 4.6 | 64.4 | 3.8 | 194 |
+| the same | 3.1 | 43.2 | 4.4 | 63.1 | 3.7 | 312 |
 | before, while the machine was idle | 46.1 | 46.1 | 52.5 | 52.5 | | |
 | after, crowded | 3.1 | 57.9 | 7.3 | 66.8 | 7.0 | 195 |
 | the same | 3.4 | 45.1 | 3.7 | 73.5 | 4.4 | 134 |
 | the same | 3.9 | 51.9 | 5.5 | 88.0 | 5.3 | 105 |
 
-**All of the gain in routing is the hints'.** Health by node can have gained only in the columns of corroboration: at most 16 and 25% on the VM, where the leader also read its clock less often.
+**All of the gain in routing is the hints'.** Health by node can have gained only in the columns of corroboration: at most 16 and 25% on the first VM, where the leader also read its clock less often.
 We had expected far more, since it removes two reports in three. But nodes already sent changed routes first, so the rest only filled the minute after. Corroboration costs about 17 µs for each range
 under the map's lock, half for the claim and half for the answer, and that is now the limit. Commands for those ranges wait that long, and so does the feed.
 
@@ -48,5 +51,6 @@ The placement simulator plays its random scenarios both ways, and a repair begin
 
 `PinRoutes` took the map's lock twice, behind the planner, the dashboard and every waiting report. It now takes only the lock of lookups. That is enough, because whoever else uses the table of leases is about to change a route, and so holds that lock for writing.
 
-The slowest pins above probably waited for a watermark, since their ranges had just changed leaders. A pin names only an epoch, so it now waits only if some range's epoch has changed since the last watermark.
+We guessed that the slowest pins waited for a watermark, since their ranges had just changed leaders. A pin names only an epoch, so it now waits only if some range's epoch has changed since the last watermark.
+The runs on the second VM have that change, and their slowest of about 1,700 pins still took 0.2 to 0.3 s. The slowest lookups took up to 0.17 s. The cause is not known, and may be in the generator, whose process also runs the 500 nodes.
 The earlier 200 to 500 ms were measured with real storage nodes, and this benchmark took no pins then.
