@@ -79,6 +79,8 @@ These builds alternated, and each run had three restarts and no fleet's start be
 | 100,000 light gateways: all are served; all are back | unfinished at 32 | 14; 7.7 |
 
 The light gateways' 32 s cover both their start and a member's restart. We did not find out whether the two unfinished runs were stuck, or only slow.
+On a crowded machine, with more time allowed, all of eight runs finished: they were served after 10 to 13 s, and back after 6 to 10 s. But there **the 100 real gateways waited up to 6 s meanwhile,**
+with one goroutine as with two, against 0.2 s on the quiet VM. We did not find the cause.
 
 ## Wrong guesses
 
