@@ -30,7 +30,7 @@ func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
 	caught("TestAQueuedCaller", "had left was served", "handshake.go",
 		"if c.hasHungUp() {", "if false {")
 	caught("TestAnApplicantWaits", "passed the gate by", "handshake.go",
-		"if c.applicants != nil &&", "if false &&")
+		"isApplicant := c.applicants != nil &&", "isApplicant := false &&")
 	caught("TestAnApplicantWaits", "is not told", "applicants.go",
 		"if len(a.places) > 0 ||", "if false ||")
 	caught("TestAQueuedCaller", "wrong queue", "handshake.go",
