@@ -93,3 +93,30 @@ storage node and of placement, and no storm. We had guessed that moving the long
 **From an empty cache, on two cores, it then took 8 min 56 s** and 1,026 CPU-seconds, and all 1,524 tests passed. Other programs were
 running, so that run had a raised priority, and its simulators were not put at idle priority. The run before it had neither, and took 16 min.
 It was built before the scenes of real processes moved into simulated time.
+
+## After the agent, the keepers and elections in lists
+
+**Twelve minutes are not reached, and no schedule alone can reach them.** On idle cores, 45ca133 took 931 and 937 s. Its tests took 22,100 CPU-seconds, which are 690 s of 32 cores,
+before any build, linter or model. At 1162a21f they took 24,400, in a run of 2,113 s on a crowded machine.
+
+| where the time goes | CPU-seconds | commit |
+|---|---|---|
+| Torture | 4,050 | 45ca133 |
+| The storage node's tests and simulators | 3,900 | 45ca133 |
+| `safety`, half of it in simulated time | 3,860 | 45ca133 |
+| The members' simulator | 2,790 | 45ca133 |
+| Upgrades | 1,390 | 45ca133 |
+| The simulators' mutants, with stale seeds | 2,850 | 1162a21f |
+| `conform` and the example engine | 154 | 1162a21f |
+
+We had guessed that `conform`, `make clients` and the model of lists were the new costs. `make clients` took 37 s beside the suite, and the model has 1.5 million of
+about 80 million states. Nearly all of the growth came from stale seeds, so run `make seeds` after the last change to the storage node.
+
+| change | what it gained by itself |
+|---|---|
+| Huge pages for the heap of the seeded runtime | Twelve seeds of the storage simulator took 24.5 and 24.3 CPU-seconds, against 27.0 and 27.1, with the same output. One scene gained about 3%. |
+| Timings for 140 more tests | Not measured. At 45ca133 the simulations ended with a test of 40 s that had no timing, and so had started last. `make test` loses 24 tests that take over a CPU-second. |
+
+**Not done.** The quiet tests could start when the ordinary ones end, beside the simulations. By calculation that saves 54 s, or 135 s if the test that runs alone joins them.
+It would still miss twelve minutes, and it would make the quiet tests depend on the kernel's idle priority, though they have passed in four runs of four on a crowded machine.
+Profiles of both simulators are flat. `TestMembersOfAnOldClusterComeBackAfterAPowerCut` takes 380 s, and 14 s with a quarter of its 8,000 nodes, so a registration costs more as the records grow.
