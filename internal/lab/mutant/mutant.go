@@ -22,7 +22,7 @@ import (
 )
 
 // QuotesOnlyVariable names an environment variable. When it is set, a mutant's test checks that the
-// text of each edit is still in its file, and is then skipped instead of building anything.
+// text of each edit is still in its file, and builds nothing.
 const QuotesOnlyVariable = "MERIDIAN_MUTANT_QUOTES_ONLY"
 
 // minCores is the least with which a run of all tests builds the mutants. On two, that takes hours.
@@ -89,6 +89,12 @@ func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 	mutant := declared{Pkg: pkg, Edits: edits}
 	if os.Getenv(listVariable) != "" {
 		mutant.print()
+		return
+	}
+	if os.Getenv(QuotesOnlyVariable) != "" {
+		// A skip would leave the quotes of the test's later mutants unchecked.
+		_, err := apply(edits)
+		labtest.Must(t, err)
 		return
 	}
 	checkQuotes(t, edits)
