@@ -1714,6 +1714,7 @@ A model that wrote none of these changes read every changed test between adf94f0
 | "A leader serves before it has applied" | **No.** With two safeguards removed, nothing showed that the first is needed. It has a mutant of its own again, in `TestRemovedRulesOfRestAreCaught`. |
 | Runs that switch the format level | **No.** No run recovered at level 2 any more, where every upgrade from 0.2.0 stays until it is finalized. Half of these runs stay there again. |
 | `waking_test.go`, `TestAnswersToAPeerAreShort`, `TestAnIdleNodeAsksNoReplicaAndSendsNoList`, and the moved quotes | Yes. Only their set-up changed. |
+| The judge of evicted nodes, which changed later | Yes, by reading. It excuses only a disk that was damaged, and only until the pause ends. We did not read the trace of seed 120. |
 | The three scenes of keepers with `//suite:steady` | They are new, so nothing was lost. They still run on three seeds, but a keeper's replacement is never tried while members pause. |
 | Not named above: the tests of `rollkeeper` moved, and those of `gateways` follow its new brief | Yes. |
 | Not named above: `TestAnEmptyNodeReplacesOneThatHadMovedAlsoAfterAFailover` | It lost its mark, and commits the new record of an arrival. `TestANewLeaderKnowsThatAMovedNodeHasServed` and its mutant show that the leader does so too. |
