@@ -26,10 +26,15 @@ type linux struct {
 	cores   map[int64]procfs.CPUStat
 }
 
-// allowed is empty if the kernel does not say.
-func (*linux) allowed() (cores []int) {
+// allowed asks about a loop's thread, since arrange may have missed one that was just starting.
+func (h *linux) allowed() []int { return coresOf(h.threads[0]) }
+
+func (h *linux) isTogether() bool { return slices.Equal(coresOf(0), h.allowed()) }
+
+// coresOf is empty if the kernel does not say. The thread 0 is the calling one.
+func coresOf(thread int) (cores []int) {
 	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set)
+	_ = unix.SchedGetaffinity(thread, &set)
 	for core := 0; len(cores) < set.Count(); core++ {
 		if set.IsSet(core) {
 			cores = append(cores, core)

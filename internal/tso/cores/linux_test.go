@@ -38,9 +38,14 @@ func TestALoopIsMovedAwayFromTheOtherThreads(t *testing.T) {
 	expect := func(loopCores, otherCores []int) {
 		t.Helper()
 		other := make(chan []int)
-		go func() { other <- h.allowed() }()
+		go func() { other <- coresOf(0) }()
 		if got := <-other; !slices.Equal(got, otherCores) {
 			t.Errorf("another thread is on the cores %v, and not on %v", got, otherCores)
+		}
+		isTogether := make(chan bool)
+		go func() { isTogether <- h.isTogether() }()
+		if got := <-isTogether; got != slices.Equal(loopCores, otherCores) {
+			t.Errorf("on %v and %v, isTogether is %v", loopCores, otherCores, got)
 		}
 		if got := h.allowed(); !slices.Equal(got, loopCores) {
 			t.Errorf("the loop is on the cores %v, and not on %v", got, loopCores)

@@ -32,6 +32,9 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 		"TestEveryLoopAndRaft": {
 			File: dir + "sharer.go", Old: ", s.loops+2)", New: ")", Says: "leaves 9 processors",
 		},
+		"TestCoresThatAnOperator": {
+			File: dir + "sharer.go", Old: "s.followOperator()", New: "", Says: "after taskset",
+		},
 		"TestNothingIsPinned": {
 			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",
 			Says: "with busier threads",

@@ -32,8 +32,10 @@ const (
 
 // host is the machine, as a Sharer sees it.
 type host interface {
-	// allowed lists the cores that the calling thread may run on.
+	// allowed lists the cores that the first loop may run on.
 	allowed() []int
+	// isTogether says that the calling thread may run on the same.
+	isTogether() bool
 	// take holds a name until the result is closed. It fails if the name is taken.
 	take(name string) (io.Closer, error)
 	isTaken(name string) bool
@@ -95,6 +97,7 @@ func NewSharer(threads []int, loops, quota int) *Sharer {
 // Review must be called a few times a second, and with false before the frontend closes. It returns
 // how many loops should serve gateways, and whether those are pinned.
 func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
+	s.followOperator()
 	if !isNearPeak {
 		s.leave()
 		return s.loops, false
@@ -140,6 +143,19 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	// must be left for Raft.
 	s.setProcessors(max(len(s.pinned)+len(s.spare)+1, s.loops+2))
 	return len(s.pinned), true
+}
+
+// followOperator starts afresh if somebody else has given the process other cores, as `taskset -a`
+// does. The old ones would otherwise be restored at the end of the peak.
+func (s *Sharer) followOperator() {
+	isConfined := s.spare != nil
+	if s.cores == nil || (isConfined && !s.host.isTogether()) {
+		return
+	}
+	if cores := s.host.allowed(); len(cores) > 0 && (isConfined || !slices.Equal(cores, s.cores)) {
+		s.cores = cores
+		s.leave()
+	}
 }
 
 // MakeRoom gives the other threads every core at once, and for a rest. They get Go's processors

@@ -35,6 +35,7 @@ func (free heldName) Close() error {
 
 func (p *fakeProcess) allowed() []int           { return p.cores }
 func (p *fakeProcess) limitProcessors(most int) { p.processors = most }
+func (p *fakeProcess) isTogether() bool         { return len(p.pinned) == 0 }
 func (p *fakeProcess) isTaken(name string) bool { return p.machine.names[name] }
 
 func (p *fakeProcess) arrange(pinned, spare []int) {
@@ -284,4 +285,17 @@ func TestEveryLoopAndRaftKeepAProcessor(t *testing.T) {
 			t.Errorf("%+v leaves %d processors", c, got)
 		}
 	}
+}
+
+func TestCoresThatAnOperatorGivesAreKept(t *testing.T) {
+	m := newMachine(1, 4, 2)
+	p := m.processes[0]
+	m.review(10)
+	p.cores = coresFrom(8, 4)
+	p.arrange(nil, p.cores)
+	m.review(10)
+	m.expect(t, "after taskset", 2)
+	p.isOffPeak = true
+	m.review(1)
+	m.expect(t, "after the peak", 0)
 }
