@@ -18,8 +18,12 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 			Says: "in a storm",
 		},
 		"TestANeighboursCollections": {
-			File: dir + "sharer.go", Old: "max(s.calm-calmSetback, 0)", New: "0",
+			File: dir + "sharer.go", Old: "s.slack > 0 &&", New: "s.slack > 0.3 &&",
 			Says: "between collections",
+		},
+		"TestOnlyOneFrontend": {
+			File: dir + "sharer.go", Old: " && slices.Equal(s.freeCores(), s.spare)", New: "",
+			Says: "with one core to spare",
 		},
 		"TestLoopsLeaveCores": {
 			File: dir + "sharer.go", Old: "max(2*s.lastRest, firstRest)", New: "firstRest",

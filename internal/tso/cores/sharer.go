@@ -19,12 +19,9 @@ const (
 	shortIdle   = 0.25
 	fullIdle    = 0.1
 	fullReviews = 4
-	// It takes a loop back after calmReviews in which the rest would have been idle for calmIdle.
-	// Any other review undoes only calmSetback of those. A leader of many storage nodes collects
-	// garbage every 3 to 5 s, so there are never that many in a row (journal/collections.md).
-	calmIdle    = 0.4
-	calmReviews = 20
-	calmSetback = 2
+	// It takes a loop back once the rest would not be short on average, over about calmReviews. A
+	// leader of many storage nodes collects garbage so often that they always are at times.
+	calmReviews = 10
 	// Pinning that has failed rests for firstRest reviews, and twice as long each further time.
 	firstRest   = 20
 	longestRest = 2400
@@ -81,7 +78,9 @@ type peak struct {
 	// lent counts the loops that were given up for the other threads.
 	lent   int
 	hunger float64
-	calm   int
+	// slack is an EWMA of the idle time that the spare cores would have beyond shortIdle, if they
+	// were one fewer. It starts below zero whenever they change.
+	slack float64
 	// resting counts down the reviews of a rest, which began with lastRest.
 	resting, lastRest int
 	// processors is what the host was last given for limitProcessors.
@@ -123,7 +122,7 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 	if len(s.pinned) > 0 {
 		s.giveWay(u, loops-fewest)
 	} else {
-		s.lent = min(int(u.othersRan/(1-calmIdle)), loops-fewest)
+		s.lent = min(int(u.othersRan/(1-shortIdle)), loops-fewest)
 	}
 	// Threads that have more to do than the loops would not fit on the spare cores.
 	isForLoops := s.resting == 0 && (s.spare != nil || u.loopsRan > u.othersRan)
@@ -210,11 +209,8 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 	} else {
 		s.hunger = 0
 	}
-	if idle-1 < calmIdle*(spare-1) {
-		s.calm = max(s.calm-calmSetback, 0)
-	} else {
-		s.calm++
-	}
+	// Of frontends that share the spare cores, the one that needs them least should be first.
+	s.slack += (idle - 1 - shortIdle*(spare-1) - s.slack) / (calmReviews * (1 + u.othersRan))
 	switch {
 	case u.loopsWaited > crowdedWait*float64(len(s.pinned)) || s.hunger >= fullReviews:
 		s.lastRest = min(max(2*s.lastRest, firstRest), longestRest)
@@ -223,10 +219,8 @@ func (s *Sharer) giveWay(u usage, mostLent int) {
 	case mayLend && s.hunger >= 1:
 		s.lent++
 		s.hunger = 0
-		s.calm = 0
-	case s.calm >= calmReviews && s.lent > 0:
+	case s.slack > 0 && s.lent > 0 && slices.Equal(s.freeCores(), s.spare):
 		s.lent--
-		s.calm = 0
 	}
 }
 
@@ -274,6 +268,7 @@ func (s *Sharer) arrange(mayConfine bool) {
 	if len(s.pinned) > 0 && len(free) > 0 {
 		if !slices.Equal(free, s.spare) || !slices.Equal(s.pinned, s.arranged) {
 			s.spare = free
+			s.slack = -shortIdle
 			s.arranged = slices.Clone(s.pinned)
 			s.host.arrange(s.pinned, free)
 		}

@@ -202,10 +202,10 @@ func TestStarvedThreadsGetMoreCores(t *testing.T) {
 	m.review(fullReviews - 1)
 	m.expect(t, "during a collection", 2, 3, 3)
 	setLoad(1.2, 0.3)
-	m.review(5 * calmReviews)
+	m.review(100)
 	m.expect(t, "while the leader needs two cores", 2, 3, 3)
 	setLoad(0.3, 0.8)
-	m.review(calmReviews + 1)
+	m.review(21)
 	m.expect(t, "once it does not", 3, 3, 3)
 	setLoad(2, 0)
 	m.review(fullReviews + 2)
@@ -226,6 +226,29 @@ func TestANeighboursCollectionsDoNotKeepALoopLent(t *testing.T) {
 		m.review(10)
 	}
 	m.expect(t, "between collections", 3, 3, 3)
+}
+
+func TestOnlyOneFrontendTakesACoreThatCanBeSpared(t *testing.T) {
+	m := newMachine(3, 10, 4)
+	m.processes[0].usage.othersRan = 1
+	m.processes[1].usage.othersRan = 1
+	m.review(4)
+	m.expect(t, "at first", 2, 2, 3)
+	// The three spare cores have 1.4 cores of work, which two could do.
+	for _, p := range m.processes {
+		p.usage.othersRan = 0.45
+		p.sharer.slack = -shortIdle
+	}
+	for range 100 {
+		for _, p := range m.processes {
+			p.idle = max(1-1.4/float64(len(p.spare)), 0)
+		}
+		m.review(1)
+		if len(m.processes[1].pinned) > 2 {
+			break
+		}
+	}
+	m.expect(t, "with one core to spare", 3, 2, 3)
 }
 
 func TestAnElectionHasEveryCore(t *testing.T) {
