@@ -4,6 +4,8 @@
 The loops stay in the member's process: in one of their own, as relays, they were slower. Collections still cost the p99 about 5 ms, apparently by keeping cores from the loops.
 **The whole target's p99 was 20 to 24 ms, against 10 to 13 without placement, and its longest waits were over 40 ms.** No run lasted 5 minutes.
 
+> **Later work.** [The linger from load](linger-from-load.md#collections-and-a-process-for-the-loops) measured this again, and replaced the rule for taking a loop back.
+
 ## Conditions
 
 Runs are `meridian-lab bench all` under TLS on EPYC VMs of 32 cores, with three members on 10, and with [pinned loops](own-cores.md). The load is the whole target's: 10,000 uneven gateways, 2 million timestamps

@@ -1577,6 +1577,7 @@ These changes were not named above:
 
 `TestTheLengthOfPassesMovesALinger` and its mutant went with [the rule that they guarded](linger-from-load.md). `TestTheLingerSettlesWhereTheBurstsJustFit` checks the new one. `TestAStallLeavesNoLongLingerBehind` and
 `TestOthersNeverLingerForALiar` now give the tracker a load, and keep their limits. The mutants of the first and of `TestAFloodsLingerIsSoonDropped` remove the new rule's safeguards.
+The mutant of `TestANeighboursCollectionsDoNotKeepALoopLent` demands more idle time, since the count that it reset is gone. `TestStarvedThreadsGetMoreCores` spells out the numbers of reviews that it had.
 
 ## Vouching and foundings
 
