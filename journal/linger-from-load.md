@@ -89,7 +89,7 @@ A lookup by datagram is now charged a third. With 4 million ranges and three spa
 
 ### Collections, and a process for the loops
 
-With 2 million ranges, the p99 was 7.3 to 8.6 ms in five periods with GOMAXPROCS at 15, and 6.9 to 8.4 in four with it lowered. The leader's loops were held up for over 1.5 ms for 4 to 25 ms in each second,
+With 2 million ranges, the p99 was 7.3 to 8.6 ms in six periods with GOMAXPROCS at 15, and 6.9 to 8.4 in four with it lowered. The leader's loops were held up for over 1.5 ms for 4 to 25 ms in each second,
 and then for 4 to 11. With a million ranges and collections switched off the p99 was 5.7 ms, and in the period two before that, with them on, 5.8. The slowest 1% of requests spend 5.5 to 6.3 ms in their batch, and under 1 ms at the frontend.
 
 So collections are no longer the gap between the target with placement and without. The gap is the core that placement takes: 0.8 to 1.1 cores at the leader, and 0.2 at each follower, which is one or two loops of nine.
@@ -98,7 +98,7 @@ A process of its own for the loops would not give those back, so it was not buil
 ### The eighth loop
 
 With 4 million ranges, one follower ran a whole run with two loops, which cost 1.5 ms of linger. It had lent one at the start. The other threads needed 1.3 to 1.5 cores, a loop was lent at 1.5, and it was taken back only
-under 1.2. Now one limit serves both ways: lending needs several short reviews in a row, and taking back a mean over about ten.
+under 1.2. Now one limit serves both ways: lending needs several short reviews in a row, and taking back a mean over about ten. **Only unit tests have shown that to work.**
 
 ### A host that withholds cores
 
@@ -113,6 +113,23 @@ under 1.2. Now one limit serves both ways: lending needs several short reviews i
 **One real host withheld 15 to 19 cores, and there the generator never caught up with the whole target.** The members had room, and read about 15,000 messages a second each. We did not find what held the workers.
 With 40% and 60% of each core taken, S with lookups had a p99 of 0.3 and 1.3 s, and was back within 2 s once that ended. Its members then read under half of what they could have. The pacer raises its interval until
 the wait in the socket is a 24th of it, also where stalls make that wait. Ignoring the wait at a low load would leave a frontend that is really starved unpaced, so that is open.
+
+**The last build was timed only on a real host that withheld 3 to 8 cores.** A flood at the whole target was over at once there, but the steady figures are worse than
+[the 49 and 65 ms](runs/peak-with-tickets.md) of the build before on another such host. No pair was run on one host. None of 190 million answers was wrong.
+
+| the last build | cores withheld | median, ms | p99, ms |
+|---|---|---|---|
+| The whole target, four periods of 10 s | 4.4, 6.0, 6.2, 5.1 | 11, 19, 17, 13 | 98, 245, 117, 108 |
+| Its flood of 4 s, in which requests were refused; the usual p99 was back after 0.02 s | 5.8 | 34 | 424 |
+| Without placement | 5.3, 4.9 | 8.6, 8.4 | 35, 58 |
+| The same in three zones 2 ms apart | 6.4 | 27 | 230 |
+| The same with three relays on the members' cores | 4.7 | 20 | 165 |
+| A million a second, with a skew of 0.5 and bursts of 6 | 4.0 | 18 | 83 |
+| S, and S on 20 server cores | 3.3, 7.6 | 25, 3.6 | 158, 21 |
+| 2,500 even gateways | 3.9 | 4.1 | 22 |
+
+So zones, relays, other bursts and the new rule for the eighth loop have no figure from a quiet host. We suspected the rule that a pause means a full frontend. But in S with 20% of each core taken,
+the p99 was 80 and 66 ms with it, against 76 and 239 without, and with 30% it was 108 and 114, against 201 and 129.
 
 ### Other loads
 
