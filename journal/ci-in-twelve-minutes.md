@@ -119,4 +119,5 @@ about 80 million states. Nearly all of the growth came from stale seeds, so run 
 
 **Not done.** The quiet tests could start when the ordinary ones end, beside the simulations. By calculation that saves 54 s, or 135 s if the test that runs alone joins them.
 It would still miss twelve minutes, and it would make the quiet tests depend on the kernel's idle priority, though they have passed in four runs of four on a crowded machine.
+The mutant `move-beside-dead` was first caught by seed 748 of its 2,000, so its search alone takes about 1,000 CPU-seconds.
 Profiles of both simulators are flat. `TestMembersOfAnOldClusterComeBackAfterAPowerCut` takes 380 s, and 14 s with a quarter of its 8,000 nodes, so a registration costs more as the records grow.
