@@ -27,6 +27,7 @@ that voter was killed, frozen or cut off, while the first node returned. The lat
 | Three replicas on four nodes, at 1162a21f | 31 | 14 | 1,650 | 0 | 3,237 | 4.0 |
 | Five replicas on six nodes, at 1162a21f | 36 | 18 | 1,733 | 0 | 3,384 | 3.1 |
 | Three replicas on five nodes, at f0d09d17 | 46 | 24 | 1,811 | 0 | 4,767 | 5.2 |
+| Five replicas on six nodes, at 89db97d4 | 28 | 16 | 1,265 | 0 | 2,240 | 2.9 |
 
 All ended with every key read and written. Packages `listvote` and `followlist` and the elector were also read, and nothing was found.
 
@@ -64,3 +65,20 @@ These were also tried at f0d09d17:
 | The leader gets a quota of 0.08 cores. | Another member took over, and no wait was over 43 ms. `status` named the quota, but also blamed the disk. It was HEALTHY within 10 s of the cure. |
 | A gateway's certificate has 45 s left. | `status` named it, and a renewal cost no stall. |
 | All members are replaced while a node, a keeper, a relay and a gateway are frozen. | The node and the gateway found the new ones within 15 s. **The keeper and the relay had not after 35 s.** The manual now says to restart those. |
+
+A third run of the first table, at 2d78be0e, gave 606,000 right answers. Its longest waits were 550 ms for a timestamp and 1.3 s for a lookup, both beside the loss of 10%. A killed or frozen leader cost at most 29 ms.
+
+**At 500,000 timestamps a second,** also at 2d78be0e, three members shared six cores and were seen pinned. The leader was frozen for 4 s, and later killed. All 22.5 million answers were right, and the longest wait was 251 ms.
+The p99 of three further gateways was 107 ms in the 6 s after the frozen leader woke and took over again, against 6 to 10 ms before.
+
+## The members, after their Node was split
+
+At e1dfab48, a random fault hit the members every few seconds. The leader and a follower were killed or frozen in quick succession, the leader was cut off one way, a member died amid a handover or beside a loss of 25%,
+one came back with an old or an empty disk, or all lost power. No member ended by itself, so none of the new assertions fired. Both groups ended HEALTHY, with no operator.
+
+| members | faults | timestamps | lookups | commits | longest wait for a timestamp, s |
+|---|---|---|---|---|---|
+| 3 | 49 | 523,000 | 19,000 | 887 | 2.8 |
+| 5 | 44 | 455,000 | 15,000 | 895 | 2.4 |
+
+The longest waits were not matched to their faults, some of which took away the majority.
