@@ -1,7 +1,7 @@
 # Stalls at the peak, and what had become slower than in 0.2.0
 
 **Summary.** [One comparison](runs/peak-with-tickets.md) found longer stalls than in 0.2.0, and longer waits for its gateways and for PD's client. We traced each. The lease moves in about 15 ms, and the rest of a stall was the
-gateways' pause, paid twice, and dropped batches. The other two came from collections. **Stalls are now 33 to 58 ms unless the host is very noisy, so the goal of 30 is missed.** PD's client is level with 0.2.0, and still misses its target. Old gateways wait a few ms longer than on their own servers, and no longer twice as long.
+gateways' pause, paid twice, and dropped batches. The other two came from collections. **In the last run, stalls were 37 to 67 ms on a nearly quiet host, and 104 and 242 on a noisy one, so the target of 60 is still missed.** PD's client is level with 0.2.0, and still misses its target. Old gateways wait a few ms longer than on their own servers, and no longer twice as long.
 
 ## Conditions
 
@@ -106,6 +106,25 @@ These are single runs, the new servers first, with the first form of the limit. 
 
 So the spells have gone from these runs, but **old gateways still wait about 2 to 5 ms longer in calm periods.** We suspect the pins: in another run the members had pinned 6 or 7 loops, where 0.2.0 runs 9 unpinned ones.
 The gain from rarer collections for PD's client did not show in that one pair.
+
+### The last build
+
+This is one more run, with the limit as it was kept. The host's noise varied from row to row.
+
+| gateways of 0.2.0 | p99, ms | median, ms | cores withheld |
+|---|---|---|---|
+| New servers | 26, 24, 24 | 8.1, 5.5, 6.0 | 1.0, 0.7, 0.9 |
+| The same, never pinned | 18, 13, 279 | 4.0, 2.9, 9.9 | 0.3, 0.1, 0.9 |
+| Servers of 0.2.0 | 18, 23, 81, 92 | 4.2, 4.9, 8.4, 4.1 | 0.6, 0.4, 0.9, 0.3 |
+
+So pins probably cost such a fleet a few ms in calm periods, and spare it spells. We kept them. For 12 s, PD's client had a p99 of 48 ms against 61 on 0.2.0, whose host was the noisier.
+
+| fault, in this order | stall, ms | when the member returns, ms | longest lookup, ms | cores withheld |
+|---|---|---|---|---|
+| Frozen leader | 50, 37, 66 | 56, 38, 34 | 214, 174, 1,311 | 0.03, 0.03, 0.14 |
+| Killed leader | 67 | 327 | 520 | 0.23 |
+| Killed follower | 104 | 88 | 116 | 0.60 |
+| Killed leader | 242 | 71 | 1,434 | 0.78 |
 
 ## The term that jumped
 
