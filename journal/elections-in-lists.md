@@ -33,6 +33,7 @@ A split or merge is only an entry there, and the model has no pre-vote or handov
 The usual storm keeps ranges awake, and two of its seeds in five stay at format level 1. So `TestSimulatorWithRestingRanges` writes seldom, takes away resting leaders,
 and deals writes and faults at the moment of a vote. It passed 1,000 fresh seeds from 700,001, of which 716 won an election in a list. Only 50 had a returning node
 learn a term from a list, so that part rests more on the model and on `TestANodeIsLostAndReturnsWithoutWakingARange`. Its two mutants took 98 and 180 seeds.
+That sweep came before the last change of pace. After it, the usual storm passed 150 fresh seeds from 800,001, of which 10 won an election in a list.
 
 ## What each part gained
 
