@@ -27,7 +27,7 @@ as in containers, and for a while each had its loops on the other's spare cores.
 | `taskset` moves a member to other cores. | **It moved itself back,** and stayed there after the peak. |
 | The leader's cpuset grows. | It kept to its old cores, also after the peak. |
 
-The last two stay, since [the manual](../../docs/sizing.md) says to restart a server after changing its limits.
+The first of those two is mended: at b653b082, a pinned leader stayed where `taskset` had put it. The other was not tried again, since [the manual](../../docs/sizing.md) says to restart a server after changing its limits.
 
 ## A gateway's state directory
 
