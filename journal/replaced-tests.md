@@ -1732,3 +1732,8 @@ A model that wrote none of these changes read every changed test between adf94f0
 | `TestAnOperatorsCommandDoesNotGoToARevokedMember` and its mutant | Four more rounds tell the command of only the thief and one honest member. | Stricter. |
 | `TestInheritedCopiesReachThePlannerWithinBounds` | It encodes its long list itself, since the library now sends none. | Yes. The assertions are the same. |
 | `TestSimulator` | It no longer demands that one of 300 seeds reaches "a list brings a term that was missed", which none did at 2d78be0e. That state is now among the rarest, which 3,000 seeds must reach. | `TestSimulatorWithRestingRanges` still demands it in every run, and 2 of its 120 seeds reach it. No second reader has checked this. |
+
+## A commit that is pushed
+
+`TestNoPrimaryKeyCommitsAcrossARebuildElsewhere` failed in about one run of 150 on crowded cores. Its commits had a fixed timestamp, and were answered with `commit_ts_expired`
+if the lock had been pushed meanwhile. They now try again with the timestamp that the answer names, as clients do. That is stricter where a commit must fail, since such an answer used to count as the refusal.

@@ -45,10 +45,16 @@ func (x twoKeys) send(try func(context.Context, *host, *kvrpcpb.Context) (isAnsw
 }
 
 func (x twoKeys) commits(keys ...[]byte) (committed bool) {
+	at := x.start + 1
 	x.send(func(ctx context.Context, h *host, via *kvrpcpb.Context) bool {
 		reply, err := h.kv.KvCommit(ctx, &kvrpcpb.CommitRequest{
-			Context: via, StartVersion: x.start, CommitVersion: x.start + 1, Keys: keys,
+			Context: via, StartVersion: x.start, CommitVersion: at, Keys: keys,
 		})
+		if expired := reply.GetError().GetCommitTsExpired(); expired != nil {
+			// Someone has met the lock meanwhile, and a client would take a later timestamp too.
+			at = expired.MinCommitTs
+			return false
+		}
 		committed = reply.GetError() == nil
 		return err == nil && reply.RegionError == nil
 	})
