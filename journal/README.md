@@ -262,6 +262,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [second-reading-of-letters](runs/second-reading-of-letters.md) | Trials of the letters between notaries, and of restores that name nodes as switched off. |
 | [second-reading-of-recovery](runs/second-reading-of-recovery.md) | Trials of a lost zone, of swapped addresses, and of ranges that stay quiesced after a restart. |
 | [peak-with-lingering](runs/peak-with-lingering.md) | Lingering and datagram lookups against 0.2.0, and a trial of later TCP copies. |
+| [peak-with-linger-from-load](runs/peak-with-linger-from-load.md) | The linger that follows the load, against 0.2.0 and against the build before. |
 | [peak-with-tickets](runs/peak-with-tickets.md) | Tickets, pinned loops and the cheaper client against 0.2.0, row by row against the marks. |
 | [second-reading-of-the-refusals](runs/second-reading-of-the-refusals.md) | Trials of what a recovery asks, of moving in, of the role observer, and of an upgrade that was not finalized. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |

@@ -1737,3 +1737,14 @@ A model that wrote none of these changes read every changed test between adf94f0
 
 `TestNoPrimaryKeyCommitsAcrossARebuildElsewhere` failed in about one run of 150 on crowded cores. Its commits had a fixed timestamp, and were answered with `commit_ts_expired`
 if the lock had been pushed meanwhile. They now try again with the timestamp that the answer names, as clients do. That is stricter where a commit must fail, since such an answer used to count as the refusal.
+
+## A reading of the changes for crowded cores
+
+A model that wrote none of them read these diffs, and ran nothing for it.
+
+| test | as strict? |
+|---|---|
+| The state "a list brings a term that was missed" | The usual simulator no longer has to reach it, but the one with resting ranges does. |
+| The rolling upgrade | Yes. It repeats a command only for an election, and awaits the same refusals. |
+| The two tests of rows that compress well | Yes on idle cores. On starved ones their limits stretch. |
+| The judge of evicted nodes | It trusts a damaged disk later while a process is paused, and judges intact disks as before. |
