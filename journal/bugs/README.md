@@ -657,6 +657,7 @@ the bug as it was found, and all are fixed except any in [the README](../../READ
 - [slow-alert-pages-healthy-zones](slow-alert-pages-healthy-zones.md): `MeridianSlowTimestamps` pages for good on a healthy 2+2+1 cluster.
 - [slow-handover](slow-handover.md): a handover that took place was reported as refused.
 - [swapped-address-advice](swapped-address-advice.md): two nodes that swapped addresses were each told to remove the other.
+- [status-misses-other-members-gateways](status-misses-other-members-gateways.md): `status` knew only the gateways of the member that was asked.
 - [unavailable-while-flowing](unavailable-while-flowing.md): a replaced majority called timestamps unavailable while they flowed.
 - [uncallable-keeper-counts](uncallable-keeper-counts.md): `status` counted a keeper that stored no roll.
 - [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.

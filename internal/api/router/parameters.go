@@ -17,7 +17,7 @@ var parameters = map[string][]string{
 	"GET /api/drain":   {"node"},
 	"GET /api/history": {"after"},
 
-	"GET /api/gateways/local": {"failing"},
+	"GET /api/gateways/local": {"brief"},
 
 	"GET /pd/api/v1/stores":                  {"state"},
 	"GET /pd/api/v1/region/key/{key...}":     {"format"},

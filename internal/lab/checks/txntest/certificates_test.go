@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/txn"
+	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -93,6 +94,16 @@ func TestStatusNamesTheSlowestGatewayAndCertificatesThatEnd(t *testing.T) {
 	keepReading(t, labtest.DB(t, c, txn.WithClientOptions(client.WithName("pay-7"))), 1)
 	awaitStatus(t, c, `, at "pay-7".`)
 	awaitStatus(t, c, `the certificate of gateway "pay-7"`)
+	for _, member := range c.Members {
+		labtest.Await(t, func() error {
+			var o health.Overview
+			err := c.GetWithin(labtest.Context(t), member, "/api/overview", &o)
+			if err != nil || len(o.Gateways.Unanswered) > 0 || o.Gateways.Count == 0 {
+				return fmt.Errorf("%s knows the gateways as %+v: %v", member.Name, o.Gateways, err)
+			}
+			return nil
+		})
+	}
 	reissue(t, c, c.Certs(trust.Gateway), endingIn(300))
 	awaitStatus(t, c, "HEALTHY")
 
