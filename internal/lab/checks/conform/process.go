@@ -20,7 +20,7 @@ const Placeholders = `    {addr}    MERIDIAN_ADDR         the members: host:port
     {listen}  MERIDIAN_NODE_LISTEN  the address to listen at and to register
     {dir}     MERIDIAN_NODE_DIR     an empty directory, which outlasts a restart
     {labels}  MERIDIAN_NODE_LABELS  the labels to register: host=h1,rack=r1
-    {index}   MERIDIAN_NODE_INDEX   0, 1, 2 or 3`
+    {index}   MERIDIAN_NODE_NUMBER  0, 1, 2 or 3`
 
 // tailBytes is how much of a node's output is shown.
 const tailBytes = 1000
@@ -66,7 +66,7 @@ func newMachine(config Config, index int, addr, members string) (*machine, error
 		{"{listen}", "MERIDIAN_NODE_LISTEN", addr},
 		{"{dir}", "MERIDIAN_NODE_DIR", data},
 		{"{labels}", "MERIDIAN_NODE_LABELS", fmt.Sprintf("host=h%d,rack=r%[1]d", index+1)},
-		{"{index}", "MERIDIAN_NODE_INDEX", fmt.Sprint(index)},
+		{"{index}", "MERIDIAN_NODE_NUMBER", fmt.Sprint(index)},
 	} {
 		pairs = append(pairs, each[0], each[2])
 		m.env = append(m.env, each[1]+"="+each[2])
