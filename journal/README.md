@@ -235,6 +235,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [against-pd](runs/against-pd.md) | The peak load and a lost leader on nine machines, against PD. |
 | [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
 | [whole-target](runs/whole-target.md) | 10,000 gateways and 4 million real ranges in three zones, on real machines. |
+| [whole-target-0.3.0](runs/whole-target-0.3.0.md) | Five questions for real machines, their figures on one machine, and the answers. |
 | [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
 | [cost-of-0.1.1](runs/cost-of-0.1.1.md) | The peak load on releases 0.1.0 and 0.1.1, alternately. |
 | [earlier-checks](runs/earlier-checks.md) | One row for each check of the promises before format level 2. |
