@@ -60,7 +60,7 @@ func readPromises() (promises []promise) {
 // and excuses nothing. A bug that is fixed in part has signatures only for the part that is open.
 type signature struct{ bug, scenario, findings, text string }
 
-// signatures has only bugs that the README lists.
+// signatures has only bugs that docs/known-issues.md lists.
 var signatures []signature
 
 // blame names the known bug that a finding looks like, or else the finding itself.

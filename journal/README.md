@@ -9,7 +9,7 @@ wrong guesses.
   the problem, the choice and the result. Where a decision has been replaced, a note at its top
   links to its successor.
 - **[Bugs](bugs/README.md)**, in `bugs/`, have one short entry each: how it showed, its cause, its fix, what
-  that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
+  that cost, and its test. [The known issues](../docs/known-issues.md) list those that are open.
 - **[Runs](#runs-and-checks)**, in `runs/`, are the logs of benchmarks and checks.
 
 The separate commits between a3ea655 and 6d9b616 were lost, and 6d9b616 holds all of their work. The

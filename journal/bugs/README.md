@@ -1,7 +1,7 @@
 # The bugs
 
 Each entry says how a bug showed, its cause, its fix, what that cost, and its test. A title describes
-the bug as it was found, and all are fixed except any in [the README](../../README.md#known-issues).
+the bug as it was found, and all are fixed except any in [the known issues](../../docs/known-issues.md).
 [The lessons](../lessons.md) give the few causes behind many of them.
 
 ## Timestamps and elections

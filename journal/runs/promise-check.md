@@ -421,7 +421,7 @@ expected other words in a refusal, and `certificates` did not look like a stock 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
 [raw-swap](../bugs/raw-swap.md) for a batch that is sent again,
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
-certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
+certificate with replicas, or a member's, and the rest of [the known issues](../../docs/known-issues.md) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
 
 ## Each promise, in run 13
 

@@ -53,7 +53,7 @@ func TestAMarkPassesOnlyTheFailureThatItNames(t *testing.T) {
 }
 
 // A bug is open if its entry in the journal does not say "fixed." and nothing else.
-func TestOpenBugsAndOnlyThoseAreMarkedAndInTheREADME(t *testing.T) {
+func TestOpenBugsAndOnlyThoseAreMarkedAndListed(t *testing.T) {
 	tree := os.DirFS("../../..")
 	read := func(name string) string {
 		text, err := fs.ReadFile(tree, name)
@@ -71,8 +71,7 @@ func TestOpenBugsAndOnlyThoseAreMarkedAndInTheREADME(t *testing.T) {
 		marked[test.Bug] = true
 		read("journal/bugs/" + test.Bug + ".md")
 	}
-	_, known, _ := strings.Cut(read("README.md"), "\n## Known issues\n")
-	known, _, _ = strings.Cut(known, "\n## ")
+	known := read("docs/known-issues.md")
 	entries, _ := fs.Glob(tree, "journal/bugs/[a-z]*.md")
 	if len(entries) == 0 {
 		t.Fatal("found no entry in journal/bugs")
@@ -81,7 +80,7 @@ func TestOpenBugsAndOnlyThoseAreMarkedAndInTheREADME(t *testing.T) {
 		name := strings.TrimSuffix(path.Base(entry), ".md")
 		open := !strings.Contains(read(entry), "**Status:** fixed.")
 		if listed := strings.Contains(known, entry); open != marked[name] || open != listed {
-			t.Errorf("%s: open in the journal: %t; marked: %t; a known issue in the README: %t",
+			t.Errorf("%s: open in the journal: %t; marked: %t; in docs/known-issues.md: %t",
 				name, open, marked[name], listed)
 		}
 	}
