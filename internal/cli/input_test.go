@@ -88,3 +88,17 @@ func TestAMisspeltLabelIsNotTakenForAnotherRack(t *testing.T) {
 	}
 	s.shows("status", `The labels of node \d+ lack a zone or a rack`)
 }
+
+func TestNodesInThreeZonesShareNoRackThoughTheyNameNone(t *testing.T) {
+	s := startWithLabels(t, "zone=east", "zone=west", "zone=far")
+	if status := s.awaitThreeReplicas(); status.Census.RackBound != 0 {
+		t.Errorf("%d ranges are said to need one rack", status.Census.RackBound)
+	}
+}
+
+func TestNodesOfOneZoneMayShareARackIfTheyNameNone(t *testing.T) {
+	s := startWithLabels(t, "zone=east", "zone=east", "zone=west")
+	if status := s.awaitThreeReplicas(); status.Survives.Rack {
+		t.Error("the cluster is called safe from the loss of a rack")
+	}
+}

@@ -663,3 +663,4 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [unfounded-advice](unfounded-advice.md): four messages said more than was known, or gave advice that did not help.
 - [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.
 - [waits-not-told](waits-not-told.md): only `explain` said what a drain, a repair or a maintenance waited for.
+- [zones-without-racks](zones-without-racks.md): `status` said that any zone could be lost, but not a rack.

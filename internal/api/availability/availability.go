@@ -25,6 +25,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/outage"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
@@ -159,12 +160,13 @@ func NodesOf(
 	leader *placement.Leader, v *rangemap.Map, p *planner.Planner, now time.Duration,
 ) Nodes {
 	nodes := Nodes{}
-	racks := map[string]int{}
+	racks := map[outage.Place]int{}
 	machines := map[string]int{"": 0}
 	zones := zoneNumbers{}
 	lacksRoutes := !leader.HasLatestRoutes()
 	for _, n := range v.Nodes() {
-		rack := RackOf(n.Labels)
+		// The nodes of a zone that have no rack may all share one, but no rack spans two zones.
+		rack := outage.RackOf(n.Labels["zone"], n.Labels["rack"])
 		if racks[rack] == 0 {
 			racks[rack] = len(racks) + 1
 		}
