@@ -21,6 +21,66 @@
 // its Hello. The serial of a member's Roster is the most gateways that it has had in the last
 // minutes. From 500 on, a gateway should take turns at the members, as package gateway does.
 //
+// # The roster
+//
+// An entry has these fields, in this order:
+//
+//   - The length of the address (1).
+//   - Flags (1): 1 for a member, 2 for the leader, 4 if it is down, 8 if a zone follows, 16 if a
+//     CPU quota throttles a relay, 32 if its log fails, 64 if it refuses its certificate files, and
+//     128 if it is overloaded.
+//   - The number of cores that it can use (1), and its pacing interval in units of 250 µs (1).
+//   - The messages that it answers each second (4), the timestamps that it hands out each second
+//     (4), and the longest that it has lately held a request, in µs (4).
+//   - The address, as HOST:PORT.
+//   - With flag 8, the length of the zone's name (1), and that name of up to 63 bytes.
+//
+// # Pacing
+//
+// After its count, an Ask may have a delay (4), and after that the claim (24) of package proof. For
+// a delay, the Answer adds an interval (4) and the time held (4). For a claim, it then adds a
+// proof. The three times are in microseconds:
+//
+//   - The time held is how long the frontend had the Ask.
+//   - The delay says how long this session's last exchange spent in queues. Take its round trip,
+//     less its time held. Subtract 1.25 times the least such figure of the last 1 to 2 s, or of the
+//     last 8 exchanges if those reach further back. Send 0 if that is negative, and 0xFFFFFFFF if
+//     no answer has come since the last delay, or if that exchange set a new least figure.
+//   - The interval is usually zero, and at most 250 ms. After an Ask, wait for the interval plus
+//     the smaller of the delay and the interval. Retries, and Asks to other frontends, need not
+//     wait.
+//
+// Lingering shortens the longest waits at the peak. If both sides have set bit 16, the interval's
+// four bytes are a linger (2) and an interval (2), both in units of 4 µs. The linger is at most the
+// interval. Send a batch once the linger has passed since its first request, and the interval since
+// the last Ask, plus the smaller of the delay and their difference. A batch of 128 requests or more
+// need not linger, and may take the linger off that gap. Forget a linger after a second without an
+// answer.
+//
+// # Check-ins and self-reports
+//
+// If both sides have set bit 17, a gateway may also send a CheckIn over its connection, in place of
+// each Check. A Roster answers it there.
+//
+// A CheckIn may end with a self-report of up to 512 bytes. Send that only to the frontend that you
+// use, so that operators see your gateway once. It is a list of fields, each a tag (1), a length
+// (1) and a value:
+//
+//   - Tag 1: an ID (8), drawn at random when the gateway starts.
+//   - Tags 2, 3 and 4: its name, zone and version, in printable UTF-8 of up to 128, 63 and 32
+//     bytes.
+//   - Tag 5: the milliseconds since its last report (4), and the requests that were answered in
+//     them (4).
+//   - Tag 6: their median, p99 and longest wait in µs (4 each). The longest also counts one that
+//     still waits.
+//   - Tag 7, up to 10 times: a storage node that has answered no call for 8 s or more. It has the
+//     node's ID (8), the milliseconds from the first lost call to the last (4) and since the last
+//     (4), and their number (4).
+//   - Tag 8: when its certificate ends, in Unix seconds (4), if the renewal is overdue.
+//
+// Unknown tags are passed over, as are further bytes after a value's numbers. A malformed
+// self-report is dropped, and the rest of its CheckIn counts.
+//
 // # Calls
 //
 // A session can carry a gateway's HTTP requests for /route/v1 and /revocations, so that the gateway

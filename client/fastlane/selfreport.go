@@ -58,7 +58,7 @@ func (r *SelfReport) SlowWait() time.Duration {
 	return r.P99Wait
 }
 
-// These are the tags of a self-report's fields. docs/fast-lane.md has their values.
+// These are the tags of a self-report's fields. doc.go has their values.
 const (
 	tagID = iota + 1
 	tagName
