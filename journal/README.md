@@ -193,6 +193,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [settings](settings.md) | Which settings there are, and why. |
 | [kubernetes](kubernetes.md) | Why each process has a StatefulSet of its own. |
 | [the-manual](the-manual.md) | What the manual keeps, and where the rest went. |
+| [undetectable](undetectable.md) | Five faults that look like harmless events, and which of each pair we serve. |
 
 ## How we test
 

@@ -11,6 +11,22 @@
 // promise.go keeps two recoveries that run at once from both succeeding. nodes.go and revoked.go
 // bound the harm of a storage node that lies. banned.go, lone.go and offby.go serve only a plan
 // that may lack the latest roll. docs/recovery.md is the operator's guide.
+//
+// # Cases that the guide leaves out
+//
+//   - Members that hear all whom they need first get 40 s to agree on their log, and only then
+//     recover by themselves. Such a recovery that fails halfway is repeated at once.
+//   - A roll whose signer's certificate has expired counts if nodes of two names show it, or if all
+//     nodes have one name. Of a silent node, only the backup or the members' logs can show that. A
+//     keeper with an earlier roll of that generation counts too. So do keepers of two names whose
+//     rolls differ, but are no later than the log's or the backup's.
+//   - When a keeper that was off returns, the leader takes the revocations from its roll, and
+//     drains any node that it has as removed. If that roll's signer is no longer trusted, this
+//     takes keepers of two names. Nodes in --ignore-store are read in the same way until they are
+//     revoked.
+//   - Timestamps that a storage node reports are ignored if enough keepers answer. Otherwise those
+//     up to a minute ahead count.
+//   - An --off-by that is up to 70 s ahead of the clocks is waited for.
 package recovery
 
 import (

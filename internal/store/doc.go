@@ -135,6 +135,23 @@
 //     keys in memory, and up to 16 GiB on the disk, or more while 5% of that stays free. Together
 //     they leave 256 MiB, or an eighth of a smaller disk.
 //
+// The thief of a node's certificate can also be a nuisance in these ways, until it is revoked and
+// its nodes are removed:
+//
+//   - It can hold half of a copy budget. It can hold a whole budget for a minute after a failover,
+//     and a small one for half of the time.
+//   - While a range's leader does not list that range as served, it can have lookups name its own
+//     voter as the leader, unconfirmed. That changes no route, term or command, and ends 2 s after
+//     its last heartbeat. Its list of dead peers counts only in the ranges that it leads.
+//   - It can delay changes of its own ranges by about 2 s each, though not the removal of its own
+//     replica. It can delay requests without a timestamp by up to 100 ms.
+//   - It can leave rollback records in any range, and lower the cluster version that PD's tools are
+//     told.
+//   - By giving one of its ranges the ID of another, it can keep that other from being copied to
+//     the same nodes.
+//   - In a cluster without a roll, revoking its name lifts its bans. So does revoking the only
+//     honest node that has banned others.
+//
 // # Under PD
 //
 // The nodes need nothing beyond PD's protocol, and do without fences, copy rates and the ban check
