@@ -43,3 +43,22 @@ moves.
 
 The model that rewrote the pages also compared them with the old ones and with `check/PROMISES.md`.
 No newcomer has tried them.
+
+## Again, for 0.3.0
+
+The manual had grown back to 34,700 words, and three quarters of the README were known issues. The limit was 28,700 words, new pages included.
+Shortening sentences had failed before, so we looked for what stood twice, and for what only an implementer needs.
+
+| what | where it is now |
+|---|---|
+| The README's known issues | `docs/known-issues.md`. Its limits stood on other pages already, and are linked. |
+| Why five faults cannot be detected | [undetectable](undetectable.md) |
+| The fast lane's optional parts: the roster's figures, the arithmetic of pacing, and self-reports | The `doc.go` of `client/fastlane` |
+| A stolen storage node's smaller nuisances | The `doc.go` of `internal/store` |
+| Rare cases of a recovery | The comment of package `internal/recovery` |
+| The tests of each promise, `--layout`, and the variants of the storage node's simulator | The READMEs of `internal/lab` and `internal/lab/sim` |
+| What holds before an upgrade from 0.1.1 is finalized | One paragraph of `docs/upgrading.md`, and not six pages |
+| The client's calls and errors, `conform`'s variables, the placement simulator's commands, and the API's paths | Dropped. `go doc`, `--help` and `routes.go` had them. |
+| Tuning figures under overload, and how notaries' seats are chosen | Dropped. They stand at their constants, and in the `doc.go` of `internal/seats`. |
+
+About 1,800 of the words that left were moved, and not saved. The model that cut the pages also judged what could go, and some asides went for good.

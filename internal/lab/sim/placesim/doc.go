@@ -49,6 +49,8 @@
 //     from 0, so 1.5 is the middle of the second.
 //   - drain NODES drains them, and maintenance NODES lasts until maintenance NODES --end.
 //   - request KIND --range R asks for one move: add-learner, transfer, split, merge or cancel.
+//   - spread splits a range and deals the parts out, and expect dealt requires that they are even.
+//   - sever cuts a link between nodes. explain prints the planner's reasons, and show the truth.
 //   - expect repaired, balanced and placed each require that --within some time. Balanced means
 //     that every node is within 5% of the mean disk use. expect cool requires that --for some time
 //     no node's load is above --over-mean times the mean, and expect still that no step is planned.
