@@ -3,18 +3,18 @@
 
 #define LEADS(i) (i == 0)
 
-inline enter(who, epoch) {
-	WHEN(epoch > m[who].term)
-		m[who].term = epoch;
+inline enter(who, ballot) {
+	WHEN(ballot > m[who].term)
+		m[who].term = ballot;
 		m[who].isWon = false;
-		WHEN(m[who].role == SERVES || m[who].claim <= epoch)
+		WHEN(m[who].role == SERVES || m[who].claim <= ballot)
 			m[who].claim = 0; m[who].above = 0; m[who].limit = 0;
 			begin(who, FOLLOWS)
 		END
 	END
 }
 
-/* Every message has a report, from which the epochs that were won and their bounds are copied. */
+/* Every message has a report, from which the ballots that were won and their bounds are copied. */
 inline report(from, to) {
 	hear(to, from);
 	WHEN(m[from].isWon && m[from].term >= m[to].term)
@@ -43,7 +43,7 @@ inline ask(i, j) {
 	hear(i, j);
 	if
 	:: m[i].role == ASKS && m[j].term < m[i].claim ->
-		printf("%d promises epoch %d to %d\n", j, m[i].claim, i);
+		printf("%d promises ballot %d to %d\n", j, m[i].claim, i);
 		enter(j, m[i].claim);
 		WHEN(COUNTS_PROMISE(i, j))
 			m[i].words = m[i].words | BIT(j);
@@ -80,7 +80,7 @@ inline heartbeat(i, j) {
 }
 
 inline win(i) {
-	printf("%d holds the lease in epoch %d\n", i, m[i].claim);
+	printf("%d holds the lease in ballot %d\n", i, m[i].claim);
 	m[i].term = m[i].claim;
 	m[i].claim = 0;
 	m[i].isWon = true;

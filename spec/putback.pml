@@ -13,7 +13,7 @@
    has timed out. No echo ever tells the victim of its rollback, which is the worst case.
 
    Without LEASE the decisions are Raft's: terms, and one entry in each. With it, member 0 leads
-   throughout, and the decisions are epochs and limits. */
+   throughout, and the decisions are ballots and limits. */
 
 #include "sets.pml"
 
@@ -42,12 +42,12 @@
 #define SERVES 3
 
 typedef Member {
-	byte term;   /* With LEASE, this is the epoch. */
+	byte term;   /* With LEASE, this is the ballot. */
 	byte role;
 	byte words;  /* These have voted, promised, acknowledged or noted what it last asked for. */
 	byte log;    /* This is the set of the terms whose entries it has. */
 	byte claim, bound, above, limit;
-	bit isWon;   /* It knows that its epoch has been won. */
+	bit isWon;   /* It knows that its ballot has been won. */
 	byte agreed; /* These have agreed with it, as the leader, since the rollback. */
 	bit knows;   /* It has learnt all that was decided before the rollback. */
 	bit stood;   /* It has asked for its present votes since the rollback. */

@@ -155,7 +155,7 @@
 //   - Kind 9, Poll: a count (4). A count of 0 asks only who grants timestamps, and one of 2^23 who
 //     leads Raft.
 //   - Kind 10, PollReply: the member's ID, cluster, generation and term (8 each). From format level
-//     2, the term is the timestamp lease's epoch, unless Raft's was asked for. A leader adds the
+//     2, the term is the timestamp lease's ballot, unless Raft's was asked for. A leader adds the
 //     last timestamp that it grants, and the ID of each voter (8 each). A member that has just won
 //     the lease may reply a second time, over the connection. A reply whose ID is 0 counts for
 //     nothing: that member is rejoining, has just restarted, or has heard no leader for a second.

@@ -28,8 +28,8 @@ const (
 	// put off until the horizon has under shortWait to run, which costs no time. Slow wall clocks
 	// can keep that from ever being so, and that patience too ends at mostStuck.
 	shortWait = 2 * time.Second
-	// turn keeps the members from all trying at once. That would be safe, but could take longer.
-	turn         = 3 * time.Second
+	// stagger keeps the members from all trying at once. That would be safe, but could take longer.
+	stagger      = 3 * time.Second
 	retryRefused = 5 * time.Second
 )
 
@@ -114,7 +114,7 @@ func (t *Timer) hasAllThatItNeeds() bool {
 // IsDue says whether to try now. It must still say so when the survey has been made.
 func (t *Timer) IsDue() bool {
 	_, isMajority := t.placeAmongHeard()
-	isProgressing := t.now < t.progressUntil && t.now-t.progressSince < mostStuck+t.ownTurn()
+	isProgressing := t.now < t.progressUntil && t.now-t.progressSince < mostStuck+t.ownStagger()
 	switch {
 	case !isMajority || t.now < t.notBefore || t.status.Leader != "":
 		return false
@@ -135,7 +135,7 @@ func (t *Timer) PutsOff(plan Plan, surveyTook time.Duration) bool {
 	if spare <= 0 || t.hasEndedGeneration() {
 		return false
 	}
-	t.notBefore = t.now + spare + t.ownTurn()
+	t.notBefore = t.now + spare + t.ownStagger()
 	return true
 }
 
@@ -148,11 +148,11 @@ func (t *Timer) hasEndedGeneration() bool {
 	return self.Recovering
 }
 
-func (t *Timer) stuckFor() time.Duration { return t.now - t.stuckSince - t.ownTurn() }
+func (t *Timer) stuckFor() time.Duration { return t.now - t.stuckSince - t.ownStagger() }
 
-func (t *Timer) ownTurn() time.Duration {
+func (t *Timer) ownStagger() time.Duration {
 	place, _ := t.placeAmongHeard()
-	return time.Duration(place) * turn
+	return time.Duration(place) * stagger
 }
 
 // placeAmongHeard counts the members that this one hears and that come before it by name. A

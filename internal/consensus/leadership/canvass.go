@@ -24,53 +24,53 @@ const (
 
 // canvass has the votes, or the pre-votes, that have been granted and not yet given to Raft.
 type canvass struct {
-	ballots []ballot
+	votes []keptVote
 	// askedAt is when this member last asked for votes.
 	askedAt time.Duration
 }
 
-type ballot struct {
+type keptVote struct {
 	from *peer
 	vote *pb.Message
 	at   time.Duration
 }
 
-func isBallot(m *pb.Message) bool {
+func grantsVote(m *pb.Message) bool {
 	return (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp) && !m.GetReject()
 }
 
-func (n *Node) keepBallot(p *peer, vote *pb.Message) {
+func (n *Node) keepVote(p *peer, vote *pb.Message) {
 	c := &n.election.canvass
-	c.ballots = slices.DeleteFunc(c.ballots, func(b ballot) bool {
-		return b.from == p && b.vote.GetType() == vote.GetType() &&
-			b.vote.GetTerm() == vote.GetTerm()
+	c.votes = slices.DeleteFunc(c.votes, func(v keptVote) bool {
+		return v.from == p && v.vote.GetType() == vote.GetType() &&
+			v.vote.GetTerm() == vote.GetTerm()
 	})
-	c.ballots = append(c.ballots, ballot{p, vote, n.Now})
-	n.countBallots()
+	c.votes = append(c.votes, keptVote{p, vote, n.Now})
+	n.countVotes()
 }
 
-// isVoid says that a ballot is not for the present campaign, or may have been forgotten since.
-func (n *Node) isVoid(b ballot) bool {
+// isVoid says that a vote is not for the present campaign, or may have been forgotten since.
+func (n *Node) isVoid(v keptVote) bool {
 	status := n.raft.BasicStatus()
-	isAwaited := status.RaftState == raft.StateCandidate && b.vote.GetTerm() == status.GetTerm()
-	if b.vote.GetType() == pb.MsgPreVoteResp {
+	isAwaited := status.RaftState == raft.StateCandidate && v.vote.GetTerm() == status.GetTerm()
+	if v.vote.GetType() == pb.MsgPreVoteResp {
 		isAwaited = status.RaftState == raft.StatePreCandidate &&
-			b.vote.GetTerm() == status.GetTerm()+1
+			v.vote.GetTerm() == status.GetTerm()+1
 	}
-	return !isAwaited || !n.contacts.hasContactSince(b.from, b.at) ||
-		!slices.Contains(n.state.Members.voterIDs(), lease.VoterID(b.vote.GetFrom()))
+	return !isAwaited || !n.contacts.hasContactSince(v.from, v.at) ||
+		!slices.Contains(n.state.Members.voterIDs(), lease.VoterID(v.vote.GetFrom()))
 }
 
-// countBallots gives Raft the ballots, once they are enough.
-func (n *Node) countBallots() {
+// countVotes gives Raft the votes, once they are enough.
+func (n *Node) countVotes() {
 	c := &n.election.canvass
-	c.ballots = slices.DeleteFunc(c.ballots, n.isVoid)
-	if len(c.ballots) == 0 {
+	c.votes = slices.DeleteFunc(c.votes, n.isVoid)
+	if len(c.votes) == 0 {
 		return
 	}
 	var voters []*peer
-	for _, b := range c.ballots {
-		voters = append(voters, b.from)
+	for _, v := range c.votes {
+		voters = append(voters, v.from)
 	}
 	var makesUpTo time.Duration
 	counts := func(p *peer) bool {
@@ -83,10 +83,10 @@ func (n *Node) countBallots() {
 		n.floorAsLastResort(voters)
 		return
 	}
-	ballots := c.ballots
-	c.ballots = nil
-	for _, b := range ballots {
-		n.stepRaft(b.vote)
+	votes := c.votes
+	c.votes = nil
+	for _, v := range votes {
+		n.stepRaft(v.vote)
 	}
 	n.drainRaft()
 	if n.leading != nil && makesUpTo != 0 {

@@ -318,7 +318,7 @@ func (n *Node) judgePolls() {
 		return
 	}
 	holder := n.holderPeer()
-	d.verdict = n.judge(holder, uint64(n.lease.Report(n.Now).Epoch))
+	d.verdict = n.judge(holder, uint64(n.lease.Report(n.Now).Ballot))
 	if leader == nil || d.doubt.term != n.hardState.Term || leader.confirmed > d.doubt.since {
 		d.doubt = doubt{}
 	}
@@ -346,7 +346,7 @@ func (n *Node) judge(leader *peer, term uint64) verdict {
 	// Another member may have begun its wait a little earlier, and have asked for our pre-vote or
 	// promise already. Three quarters of the slack are then enough, so that it need not ask again.
 	seconding := (n.election.early != nil && n.election.earlyAt > d.since) ||
-		(n.takeover.early.Epoch != 0 && n.takeover.earlyAt > d.since)
+		(n.takeover.early.Ballot != 0 && n.takeover.earlyAt > d.since)
 	if seconding && d.waited > leader.minRoundTrip()+d.slack()*3/4 {
 		d.alarm()
 	}

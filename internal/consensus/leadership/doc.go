@@ -12,8 +12,8 @@
 // Raft's leader commits the list of members, the metadata, and a ceiling for timestamps. The holder
 // of the timestamp lease hands timestamps out, from memory. Usually one member has both offices.
 // But any voter can take the lease from a silent holder in one round trip, with no election and no
-// disk write, and the leader takes it back later. Each holder has its own epoch, as each leader has
-// its own term. Package lease has the rules. eras.go ties them to the log, holder.go is the
+// disk write, and the leader takes it back later. Each holder has its own ballot, as each leader
+// has its own term. Package lease has the rules. eras.go ties them to the log, holder.go is the
 // holder's work, and takeover.go decides when the lease moves.
 //
 // # Why a paused holder cannot repeat a timestamp
@@ -32,14 +32,14 @@
 // below its limit, and those are lower than the ones that its successor has handed out since. So
 // the holder's word is not enough. A frontend collects a batch of requests, and only then polls the
 // members. The holder's reply grants the timestamps, and each member's reply names the highest
-// epoch that it knows (quorumcheck.go). The frontend passes the grant on only if a majority of the
-// voters knows no epoch later than the holder's. If a successor had answered any client before
+// ballot that it knows (quorumcheck.go). The frontend passes the grant on only if a majority of the
+// voters knows no ballot later than the holder's. If a successor had answered any client before
 // those requests were sent, a majority had promised it the lease before the poll left. Any two
-// majorities share a member, so one of the replies would name the later epoch, and the grant would
+// majorities share a member, so one of the replies would name the later ballot, and the grant would
 // be dropped.
 //
 // Routes, IDs and commands come from Raft's leader, and are confirmed by the same check, with terms
-// for epochs. That is Raft's ReadIndex, run by the frontend so that it costs one round trip. A
+// for ballots. That is Raft's ReadIndex, run by the frontend so that it costs one round trip. A
 // group that is still at format level 1 has no timestamp lease, and gets its timestamps in that way
 // too, with the ceiling for the limit.
 //

@@ -35,7 +35,7 @@ import (
 
 // knowledge is how far a member has learnt what the group has decided.
 type knowledge struct {
-	// The member has every term, entry, epoch and bound from before asOf, or a floor above them.
+	// The member has every term, entry, ballot and bound from before asOf, or a floor above them.
 	asOf time.Duration
 	// flooredAt is when it last entered a term that is a floor, from the time floorMillis.
 	flooredAt   time.Duration
@@ -68,7 +68,7 @@ func (n *Node) stepWord(p *peer, m *pb.Message, isOfContact bool) {
 		m = proto.CloneOf(m)
 		m.Index = new(min(m.GetIndex(), n.hardState.Commit))
 	}
-	if isOfContact || !isBallot(m) {
+	if isOfContact || !grantsVote(m) {
 		n.stepElection(p, m)
 	}
 }

@@ -25,8 +25,8 @@ const (
 	// The longest silence is forgotten gradually: by 1 ms in every forgetSilence ms.
 	forgetSilence = 1000
 
-	// turnLength is the part of a candidate's turn that does not depend on the network.
-	turnLength = 8 * time.Millisecond
+	// minStagger is the part of the stagger that does not depend on the network.
+	minStagger = 8 * time.Millisecond
 	// A member waits for headStart and two round trips for each member that should stand before it.
 	headStart = 3 * time.Millisecond
 	// A Sick member waits for sickDelay more, which gives every healthy member several tries first.
@@ -106,8 +106,8 @@ func (n *Node) stepElection(p *peer, m *pb.Message) {
 			return
 		}
 	}
-	if isBallot(m) {
-		n.keepBallot(p, m)
+	if grantsVote(m) {
+		n.keepVote(p, m)
 		return
 	}
 	n.stepRaft(m)
@@ -123,7 +123,7 @@ func (n *Node) yield() {
 		e.yields++
 		e.yieldedAt = n.Now
 	}
-	e.campaignAt = max(e.campaignAt, n.Now+n.turn()+forDisks)
+	e.campaignAt = max(e.campaignAt, n.Now+n.stagger()+forDisks)
 }
 
 // hearLeader ends any suspicion, and remembers how long the leader was silent.
@@ -180,13 +180,13 @@ func (n *Node) watchLeader() {
 		n.suspect()
 	}
 	if e.suspecting && n.Now >= e.campaignAt && n.awaitsSlowDisks() {
-		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
+		e.campaignAt = n.Now + 2*n.stagger() + n.jitter(2*n.stagger())
 	}
 	// A member that is waiting for its disk does not stand. Either the write is a vote for another
 	// member, or the disk is too slow for a leader.
 	if e.suspecting && n.Now >= e.campaignAt && n.writes.last() == nil && !n.health.retiring {
 		e.yielded = false
-		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
+		e.campaignAt = n.Now + 2*n.stagger() + n.jitter(2*n.stagger())
 		e.inLine = false
 		e.canvass = canvass{}
 		_ = n.raft.Campaign() // It only fails to start, for a learner.
@@ -234,7 +234,7 @@ func (n *Node) awaitElection() {
 	e.awaitedAt = n.Now
 	// Only the allowance for the voters' disks doubles with each failed term, since they tell only
 	// of slow writes. The allowances for the network and for our own disk are measured.
-	wait := turnLength<<e.doublings + 3*n.turn() + 3*min(n.writes.lastTook, slowWrite)
+	wait := minStagger<<e.doublings + 3*n.stagger() + 3*min(n.writes.lastTook, slowWrite)
 	e.suspecting = true
 	e.campaignAt = n.Now + wait + n.jitter(wait/2)
 }
@@ -262,10 +262,10 @@ func (h *health) majoritysWrite() time.Duration {
 	return min(writes[h.peers.majority()-1], failedWrite)
 }
 
-// turn is long enough for a member's pre-vote to reach us, and for its vote to follow. The last
-// leader may be suspected because it is slow, so its round trip counts only if there is no majority
-// without it.
-func (n *Node) turn() time.Duration {
+// stagger is the gap between two candidates. It is long enough for a member's pre-vote to reach us,
+// and for its vote to follow. The last leader may be suspected because it is slow, so its round
+// trip counts only if there is no majority without it.
+func (n *Node) stagger() time.Duration {
 	voters := slices.DeleteFunc(n.peers.otherVoters(), func(p *peer) bool { return !n.peers.up(p) })
 	if len(voters) >= n.peers.majority() {
 		voters = slices.DeleteFunc(voters, func(p *peer) bool {
@@ -276,7 +276,7 @@ func (n *Node) turn() time.Duration {
 	for _, p := range voters {
 		slowest = max(slowest, p.roundTrip)
 	}
-	return turnLength + min(2*slowest, maxLeaderTimeout)
+	return minStagger + min(2*slowest, maxLeaderTimeout)
 }
 
 // standsBefore says whether a peer comes before this member in the line of candidates. Among

@@ -88,7 +88,7 @@ func (ms Members) voterIDs() (ids []lease.VoterID) {
 }
 
 // nextEra is at least Raft's term. So where a term is a floor from the time, because the log may
-// have lost entries, no epoch is used again either.
+// have lost entries, no ballot is used again either.
 func (n *Node) nextEra() uint64 { return max(n.state.Era.Number+1, n.hardState.Term) }
 
 // noteProposed follows each command that Raft has accepted, if it may have a ceiling or an era.
@@ -121,9 +121,9 @@ func (n *Node) eraIsDue() bool {
 	}
 	abstains := func(p *peer) bool {
 		report := p.last.Lease
-		return report.Abstains && report.Epoch.Era() == n.state.Era.Number && n.peers.admitted(p)
+		return report.Abstains && report.Ballot.Era() == n.state.Era.Number && n.peers.admitted(p)
 	}
-	isStuck := n.lease.IsShortOfTurns() || n.takeover.insisted > maxInsisted
+	isStuck := n.lease.IsShortOfBallots() || n.takeover.insisted > maxInsisted
 	// An election that has made up for doubts has shown nothing of the old era's promises.
 	isInDoubt := n.leading.makesUpTo > n.knows.asOf
 	return n.floorIsDue() || isStuck || isInDoubt || n.lease.Report(n.Now).Abstains ||

@@ -25,10 +25,10 @@ const (
 	// FloorMarginMillis is added to the best estimate of the group's clock. It covers the 3 s by
 	// which a timestamp can be ahead of that clock, and the error of the estimate.
 	FloorMarginMillis = 10_000
-	// The floor for IDs grows by IDsPerMilli for each millisecond since idEpochMillis, the start of
-	// 2026. No leader hands IDs out faster than that (WaitForIDs).
-	IDsPerMilli   = 1000
-	idEpochMillis = 1_767_225_600_000
+	// The floor for IDs grows by IDsPerMilli for each millisecond since idsBeginMillis, the start
+	// of 2026. No leader hands IDs out faster than that (WaitForIDs).
+	IDsPerMilli    = 1000
+	idsBeginMillis = 1_767_225_600_000
 	// IDs that are ahead of that floor grow idCreepDivisor times slower, so that it catches up.
 	idCreepDivisor = 2
 	// A ceiling that is far ahead of the clock, as after a recovery, creeps on by under 1 ms in
@@ -37,7 +37,7 @@ const (
 )
 
 // IDFloorAt is the floor for IDs at a time in Unix milliseconds.
-func IDFloorAt(millis int64) uint64 { return IDsPerMilli * uint64(max(millis-idEpochMillis, 0)) }
+func IDFloorAt(millis int64) uint64 { return IDsPerMilli * uint64(max(millis-idsBeginMillis, 0)) }
 
 // LastID is the ID above which a new leader begins. The term of a regrouping that took no floor
 // from the time is too small to matter here.

@@ -87,8 +87,8 @@ func (n *Node) used() timestamp.Timestamp {
 	return n.lease.Report(n.Now).Bound
 }
 
-// standingInEpoch is this member's part in the quorum checks for timestamps, under the lease.
-func (n *Node) standingInEpoch(inTerm quorum.Standing) (s quorum.Standing) {
+// standingInBallot is this member's part in the quorum checks for timestamps, under the lease.
+func (n *Node) standingInBallot(inTerm quorum.Standing) (s quorum.Standing) {
 	shown, counts := n.lease.Shown()
 	s.Reply = quorum.PollReply{
 		Cluster: n.state.Cluster,
@@ -101,7 +101,7 @@ func (n *Node) standingInEpoch(inTerm quorum.Standing) (s quorum.Standing) {
 		// The first era may never be committed, so a deposed leader must still be refused.
 		s.Reply.Fence.Term = max(uint64(shown), n.hardState.Term)
 	}
-	if report := n.lease.Report(n.Now); report.Epoch == shown && n.lease.Tenure() == nil {
+	if report := n.lease.Report(n.Now); report.Ballot == shown && n.lease.Tenure() == nil {
 		s.Reply.LeaderClock = report.HolderClock
 	}
 	s.SupportEnd = inTerm.SupportEnd
@@ -123,7 +123,7 @@ func (n *Node) prolongSupport(m Message) {
 	own := n.lease.Report(n.Now)
 	isWithHolder := n.lease.Tenure() != nil || own.Holder == lease.VoterID(m.Voter)
 	apartMillis := m.KeptMillis - n.clock.Millis(n.Now)
-	agrees := m.Lease.Epoch == own.Epoch && max(apartMillis, -apartMillis) < leadMillis
+	agrees := m.Lease.Ballot == own.Ballot && max(apartMillis, -apartMillis) < leadMillis
 	if isWithHolder && agrees && n.mayHoldApart() {
 		n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 	}

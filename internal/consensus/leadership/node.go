@@ -326,7 +326,7 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.judgePolls()
 	n.watchLeader()
-	n.countBallots()
+	n.countVotes()
 	n.tendDoubts()
 	n.openTerm()
 	n.continueRemoval()

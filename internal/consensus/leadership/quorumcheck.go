@@ -28,7 +28,7 @@ func (n *Node) currentServingState() *quorum.ServingState {
 		s.Term = n.standingInTerm()
 		s.Timestamps = s.Term
 		if n.usesLease() {
-			s.Timestamps = n.standingInEpoch(s.Term)
+			s.Timestamps = n.standingInBallot(s.Term)
 			s.ExpectsLease = n.expectsLease()
 		}
 	}

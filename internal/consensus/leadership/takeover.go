@@ -26,7 +26,8 @@ const (
 	// returnAfter is how long a leader that has lost the lease must run without a pause, before it
 	// takes the lease back.
 	returnAfter = time.Second
-	// After maxInsisted claims in vain, the leader begins an era, whose first turn needs no claim.
+	// After maxInsisted claims in vain, the leader begins an era, whose first ballot needs no
+	// claim.
 	maxInsisted = 4
 	// An era's proposer waits for the old voters' bounds for finalBoundsWait beyond their round
 	// trips. Nobody grants meanwhile, but without them time jumps to the ceiling.
@@ -42,7 +43,7 @@ type Claim struct {
 
 // takeover is a member's view of the holder, and its part in replacing that.
 type takeover struct {
-	// known is the member's own report as of the last event. Its epoch or its holder last changed
+	// known is the member's own report as of the last event. Its ballot or its holder last changed
 	// at movedAt, and the holder was last heard of at heardAt.
 	known            lease.Report
 	movedAt, heardAt time.Duration
@@ -51,7 +52,7 @@ type takeover struct {
 	// lower one. tries counts the claims since a holder was last trusted, and insisted those of
 	// them that were made as Raft's leader.
 	claimAt         time.Duration
-	claimed         lease.Epoch
+	claimed         lease.Ballot
 	claimedAt       time.Duration
 	tries, insisted int
 	// early is the best claim that came while the holder was still trusted. If this member comes to
@@ -59,9 +60,9 @@ type takeover struct {
 	early     Claim
 	earlyFrom ID
 	earlyAt   time.Duration
-	// The holder has been outbid since outbidAt, and the first turn waits until firstTurnAt.
+	// The holder has been outbid since outbidAt, and the first ballot waits until firstBallotAt.
 	// Each is zero at all other times.
-	outbidAt, firstTurnAt time.Duration
+	outbidAt, firstBallotAt time.Duration
 	// returnAt is when Raft's leader takes the lease back. It is zero until it has held it.
 	returnAt time.Duration
 }
@@ -96,7 +97,7 @@ func (n *Node) stepLease(p *peer, m Message, isOfContact bool) {
 		n.promise(p, *m.Claim)
 		return
 	}
-	isBest := m.Claim.Epoch >= t.early.Epoch || n.Now-t.earlyAt > n.peers.claimTime()
+	isBest := m.Claim.Ballot >= t.early.Ballot || n.Now-t.earlyAt > n.peers.claimTime()
 	if isBest && !n.tooSoonToPromise(p) {
 		t.early = *m.Claim
 		t.earlyFrom = p.ID()
@@ -130,14 +131,14 @@ func (n *Node) tendLease() {
 	if !n.state.Era.IsOpen {
 		return
 	}
-	n.takeFirstTurn()
+	n.takeFirstBallot()
 	if n.holdsApart() && !n.mayHoldApart() {
 		n.lease.Release()
 	}
 	n.followHolder()
 	t.suspecting = n.lease.Tenure() == nil && n.suspectsHolder()
 	isWaiting := n.Now < t.claimAt
-	if t.suspecting && t.early.Epoch != 0 && (!isWaiting || t.early.Epoch > t.claimed) {
+	if t.suspecting && t.early.Ballot != 0 && (!isWaiting || t.early.Ballot > t.claimed) {
 		from := n.peers.find(t.earlyFrom)
 		if from != nil && n.Now-t.earlyAt <= n.peers.claimTime() {
 			n.promise(from, t.early)
@@ -157,21 +158,21 @@ func (n *Node) tendLease() {
 	n.followHolder()
 }
 
-// takeFirstTurn begins to hold the lease in an era that this leader has proposed.
-func (n *Node) takeFirstTurn() {
+// takeFirstBallot begins to hold the lease in an era that this leader has proposed.
+func (n *Node) takeFirstBallot() {
 	t := &n.takeover
-	has, isComplete := n.lease.HasFirstTurn()
+	has, isComplete := n.lease.HasFirstBallot()
 	if !has {
-		t.firstTurnAt = 0
+		t.firstBallotAt = 0
 		return
 	}
-	if t.firstTurnAt == 0 {
-		t.firstTurnAt = n.Now + n.waitForFinalBounds()
+	if t.firstBallotAt == 0 {
+		t.firstBallotAt = n.Now + n.waitForFinalBounds()
 	}
 	hasFloor := n.state.Era.Floor == n.state.Era.Sealed
-	if isComplete || hasFloor || n.Now >= t.firstTurnAt {
-		n.lease.HoldFirstTurn()
-		t.firstTurnAt = 0
+	if isComplete || hasFloor || n.Now >= t.firstBallotAt {
+		n.lease.HoldFirstBallot()
+		t.firstBallotAt = 0
 	}
 }
 
@@ -179,7 +180,7 @@ func (n *Node) takeFirstTurn() {
 func (n *Node) waitForFinalBounds() time.Duration {
 	isAwaited := func(p *peer) bool {
 		r := p.last.Lease
-		isOpen := r.Epoch.Era() < n.state.Era.Number && r.ClosedBy != n.state.Era.Entry
+		isOpen := r.Ballot.Era() < n.state.Era.Number && r.ClosedBy != n.state.Era.Entry
 		return n.peers.up(p) && p.last.Fitness != Sick && r.Bound != 0 && isOpen
 	}
 	if slices.ContainsFunc(n.peers.all, isAwaited) {
@@ -193,7 +194,7 @@ func (n *Node) followHolder() {
 	t := &n.takeover
 	was := t.known
 	t.known = n.lease.Report(n.Now)
-	hasMoved := t.known.Epoch != was.Epoch || t.known.Holder != was.Holder
+	hasMoved := t.known.Ballot != was.Ballot || t.known.Holder != was.Holder
 	if hasMoved || t.known.HolderClock != was.HolderClock {
 		t.heardAt = n.Now
 	}
@@ -204,7 +205,7 @@ func (n *Node) followHolder() {
 		t.claimAt = 0
 		t.tries = 0
 		t.insisted = 0
-	} else if hasMoved && t.known.Epoch.IsFirst() {
+	} else if hasMoved && t.known.Ballot.IsFirst() {
 		// The proposer's disk may be slower than this one, and a claim would make time jump.
 		t.claimAt = n.Now + vacantAfter + n.peers.claimTime()
 		t.insisted = 0
@@ -286,7 +287,7 @@ func (n *Node) claimLease(insists bool) {
 	if !isMade {
 		return
 	}
-	t.claimed = claim.Epoch
+	t.claimed = claim.Ballot
 	t.claimedAt = n.Now
 	t.claimAt = n.Now + n.peers.claimTime()<<min(t.tries, maxClaimDoublings) + n.jitter(claimSlack)
 	t.tries++
@@ -299,8 +300,8 @@ func (n *Node) claimLease(insists bool) {
 
 func (n *Node) expectsLease() bool {
 	t := &n.takeover
-	isClaiming := t.claimed > t.known.Epoch && n.Now < t.claimAt
-	return isClaiming || t.firstTurnAt != 0 || (n.leading != nil && n.changingEra())
+	isClaiming := t.claimed > t.known.Ballot && n.Now < t.claimAt
+	return isClaiming || t.firstBallotAt != 0 || (n.leading != nil && n.changingEra())
 }
 
 // rank prefers the fittest member. Among equals it prefers the better zone, then the one nearest to
@@ -333,8 +334,8 @@ func (t *peerTable) claimTime() time.Duration {
 func (n *Node) leaseWake() time.Duration {
 	t := &n.takeover
 	switch {
-	case t.firstTurnAt != 0:
-		return t.firstTurnAt
+	case t.firstBallotAt != 0:
+		return t.firstBallotAt
 	case t.suspecting && t.claimAt > n.Now:
 		return t.claimAt
 	}

@@ -6,22 +6,22 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 )
 
-// Claim asks the voters to promise an epoch, and to note a bound.
+// Claim asks the voters to promise a ballot, and to note a bound.
 type Claim struct {
-	Epoch  Epoch               `json:"epoch"`
+	Ballot Ballot              `json:"epoch"`
 	Wanted timestamp.Timestamp `json:"wanted"`
 }
 
 // Promise answers a Claim, with the voter's bounds before and after it.
 type Promise struct {
-	Epoch Epoch               `json:"epoch"`
-	Old   timestamp.Timestamp `json:"old"`
-	New   timestamp.Timestamp `json:"new"`
+	Ballot Ballot              `json:"epoch"`
+	Old    timestamp.Timestamp `json:"old"`
+	New    timestamp.Timestamp `json:"new"`
 }
 
 // claim is this member's own, with the promises for it so far.
 type claim struct {
-	epoch    Epoch
+	ballot   Ballot
 	promised []VoterID
 	// above is the highest old bound, and limit the lowest new one.
 	above, limit timestamp.Timestamp
@@ -31,31 +31,31 @@ type claim struct {
 // cannot hold the lease now. The claimant promises nothing yet, so a claim that nobody follows
 // disturbs nobody.
 func (m *Member) Claim(rank Rank, wanted timestamp.Timestamp) (Claim, bool) {
-	epoch := max(m.epoch, m.highest).next(rank)
-	if !m.mayPromise(epoch) {
+	ballot := max(m.ballot, m.highest).next(rank)
+	if !m.mayPromise(ballot) {
 		return Claim{}, false
 	}
-	m.claim = &claim{epoch: epoch}
+	m.claim = &claim{ballot: ballot}
 	m.winIfPromised()
-	return Claim{epoch, wanted}, true
+	return Claim{ballot, wanted}, true
 }
 
 // Abandon gives up this member's claim, if it has one.
 func (m *Member) Abandon() { m.claim = nil }
 
-func (m *Member) mayPromise(epoch Epoch) bool {
-	isInEra := m.takesPart() && m.isVoter(m.self) && epoch.Era() == m.log.Era.Number
-	return isInEra && epoch > m.epoch
+func (m *Member) mayPromise(ballot Ballot) bool {
+	isInEra := m.takesPart() && m.isVoter(m.self) && ballot.Era() == m.log.Era.Number
+	return isInEra && ballot > m.ballot
 }
 
 // Promise answers a claim, or returns false. The claimant will start no lower than least.
 func (m *Member) Promise(c Claim, least timestamp.Timestamp) (Promise, bool) {
-	if !m.mayPromise(c.Epoch) {
+	if !m.mayPromise(c.Ballot) {
 		return Promise{}, false
 	}
-	p := Promise{Epoch: c.Epoch, Old: max(m.safeBound(), least)}
+	p := Promise{Ballot: c.Ballot, Old: max(m.safeBound(), least)}
 	p.New = max(p.Old+leastRoom, c.Wanted)
-	m.enter(c.Epoch)
+	m.enter(c.Ballot)
 	m.bound = p.New
 	return p, true
 }
@@ -63,7 +63,7 @@ func (m *Member) Promise(c Claim, least timestamp.Timestamp) (Promise, bool) {
 // Count takes a voter's promise. If that completes a majority, this member holds the lease.
 func (m *Member) Count(from VoterID, p Promise) {
 	c := m.claim
-	if c == nil || c.epoch != p.Epoch || !m.isVoter(from) || slices.Contains(c.promised, from) {
+	if c == nil || c.ballot != p.Ballot || !m.isVoter(from) || slices.Contains(c.promised, from) {
 		return
 	}
 	if len(c.promised) == 0 {
@@ -81,8 +81,8 @@ func (m *Member) winIfPromised() {
 		return
 	}
 	m.claim = nil
-	if m.mayPromise(c.epoch) {
-		m.enter(c.epoch)
+	if m.mayPromise(c.ballot) {
+		m.enter(c.ballot)
 		m.hold(max(c.above, m.safeBound()), c.limit)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 )
 
-// oneOfFive is voter 1, in an era whose first turn nobody holds.
+// oneOfFive is voter 1, in an era whose first ballot nobody holds.
 func oneOfFive() *Member {
 	era := Era{Entry: Entry{1, 1}, IsOpen: true}
 	m := New(1)
@@ -17,17 +17,17 @@ func oneOfFive() *Member {
 func holderOfFive() *Member {
 	m := oneOfFive()
 	claim, _ := m.Claim(0, 0)
-	m.Count(2, Promise{Epoch: claim.Epoch})
-	m.Count(3, Promise{Epoch: claim.Epoch})
+	m.Count(2, Promise{Ballot: claim.Ballot})
+	m.Count(3, Promise{Ballot: claim.Ballot})
 	return m
 }
 
 func TestAPromiseThatMayBeForgottenWinsNothing(t *testing.T) {
 	m := oneOfFive()
 	claim, _ := m.Claim(0, 0)
-	m.Count(2, Promise{Epoch: claim.Epoch})
+	m.Count(2, Promise{Ballot: claim.Ballot})
 	m.Forget(2)
-	m.Count(3, Promise{Epoch: claim.Epoch})
+	m.Count(3, Promise{Ballot: claim.Ballot})
 	if m.Tenure() != nil {
 		t.Fatal("a doubted word has counted")
 	}
@@ -73,13 +73,13 @@ func TestAMemberCoversOnlyWhatItKnowsToBeBehindIt(t *testing.T) {
 	if !m.Covers(won) {
 		t.Fatal("a report has not been copied")
 	}
-	if m.Covers(Report{Epoch: won.Epoch.next(0)}) {
+	if m.Covers(Report{Ballot: won.Ballot.next(0)}) {
 		t.Fatal("a later promise is overlooked")
 	}
-	if m.Covers(Report{Epoch: won.Epoch, Bound: won.Bound + 1}) {
+	if m.Covers(Report{Ballot: won.Ballot, Bound: won.Bound + 1}) {
 		t.Fatal("a higher bound is overlooked")
 	}
-	m.Promise(Claim{Epoch: won.Epoch.next(0)}, 0)
+	m.Promise(Claim{Ballot: won.Ballot.next(0)}, 0)
 	holder.Raise(timestamp.At(200))
 	if m.Covers(holder.Report(0)) {
 		t.Fatal("a mere promise passes for being above the holder's bounds")

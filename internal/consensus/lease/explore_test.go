@@ -38,9 +38,9 @@ type proposal struct {
 // check is a quorum check. It remembers the highest timestamp from before its request.
 type check struct {
 	mustExceed timestamp.Timestamp
-	shown      map[VoterID]Epoch
+	shown      map[VoterID]Ballot
 	granted    timestamp.Timestamp
-	epoch      Epoch
+	ballot     Ballot
 	voters     []VoterID
 }
 
@@ -199,7 +199,7 @@ func (g *group) apply(p *process) {
 	p.applied = min(p.applied+1, len(g.log)-1)
 	g.observe(p)
 	if g.oneIn(2) {
-		p.HoldFirstTurn()
+		p.HoldFirstBallot()
 	}
 }
 
@@ -219,15 +219,15 @@ func hasStored(p *process, era Entry) bool {
 }
 
 func (g *group) newCheck() check {
-	return check{mustExceed: g.highest, shown: map[VoterID]Epoch{}}
+	return check{mustExceed: g.highest, shown: map[VoterID]Ballot{}}
 }
 
 // poll takes a process's reply. A holder's clock may be anything, so it grants either its lowest
 // timestamp or about its highest.
 func (g *group) poll(c *check, p *process, mayGrant bool) {
-	epoch, counts := p.Shown()
+	ballot, counts := p.Shown()
 	if _, hasReplied := c.shown[p.self]; counts && !hasReplied {
-		c.shown[p.self] = epoch
+		c.shown[p.self] = ballot
 	}
 	if p.tenure == nil || !mayGrant {
 		return
@@ -235,7 +235,7 @@ func (g *group) poll(c *check, p *process, mayGrant bool) {
 	last, isGranted := p.tenure.Oracle.Take(1, 0)
 	for takesAll := g.oneIn(3); isGranted; isGranted = isGranted && takesAll {
 		c.granted = last
-		c.epoch = epoch
+		c.ballot = ballot
 		c.voters = p.log.Voters
 		if takesAll {
 			last, isGranted = p.tenure.Oracle.Take(timestamp.MaxCount, 0)
@@ -245,14 +245,14 @@ func (g *group) poll(c *check, p *process, mayGrant bool) {
 
 func (g *group) settle(c *check) (isConfirmed bool) {
 	supporters := map[VoterID]bool{}
-	for id, epoch := range c.shown {
-		supporters[id] = epoch <= c.epoch
+	for id, ballot := range c.shown {
+		supporters[id] = ballot <= c.ballot
 	}
 	if c.granted == 0 || !isMajority(supporters, c.voters) {
 		return false
 	}
 	if c.granted <= c.mustExceed || g.given[c.granted] {
-		g.wrong = fmt.Errorf("P1: epoch %v gave %d after %d", c.epoch, c.granted, g.highest)
+		g.wrong = fmt.Errorf("P1: ballot %v gave %d after %d", c.ballot, c.granted, g.highest)
 	}
 	g.given[c.granted] = true
 	g.highest = max(g.highest, c.granted)

@@ -10,7 +10,7 @@ import (
 // An era could always start above the sealed ceiling. But eras begin at each restart of a member,
 // and time would jump by 3 s at every one. So the proposer collects the old voters' final bounds.
 
-// handover is what the proposer of an era keeps, until it holds the first turn.
+// handover is what the proposer of an era keeps, until it holds the first ballot.
 type handover struct {
 	entry Entry
 	// oldEra and oldVoters are those that the entry closes.
@@ -33,7 +33,7 @@ func (m *Member) Propose(entry Entry, hasFloor bool) {
 func (m *Member) Withdraw() { m.handover = nil }
 
 func (h *handover) hear(from VoterID, r Report) {
-	if h != nil && r.ClosedBy == h.entry && r.Epoch.Era() == h.oldEra {
+	if h != nil && r.ClosedBy == h.entry && r.Ballot.Era() == h.oldEra {
 		h.note(from, r.Bound)
 	}
 }
@@ -52,9 +52,9 @@ func (m *Member) leaveEra(applied Entry) {
 	}
 }
 
-// HasFirstTurn says that the era which this member proposed has been applied, so that it should
-// call HoldFirstTurn. isComplete says that a majority has sent its final bounds.
-func (m *Member) HasFirstTurn() (has, isComplete bool) {
+// HasFirstBallot says that the era which this member proposed has been applied, so that it should
+// call HoldFirstBallot. isComplete says that a majority has sent its final bounds.
+func (m *Member) HasFirstBallot() (has, isComplete bool) {
 	h := m.handover
 	if h == nil || h.entry != m.log.Era.Entry {
 		return false, false
@@ -62,9 +62,9 @@ func (m *Member) HasFirstTurn() (has, isComplete bool) {
 	return true, len(h.final) > len(h.oldVoters)/2
 }
 
-// HoldFirstTurn takes the lease, unless another member has claimed it meanwhile.
-func (m *Member) HoldFirstTurn() {
-	has, isComplete := m.HasFirstTurn()
+// HoldFirstBallot takes the lease, unless another member has claimed it meanwhile.
+func (m *Member) HoldFirstBallot() {
+	has, isComplete := m.HasFirstBallot()
 	if !has {
 		return
 	}
@@ -73,7 +73,7 @@ func (m *Member) HoldFirstTurn() {
 		above = min(above, slices.Max(slices.Collect(maps.Values(m.handover.final))))
 	}
 	m.handover = nil
-	if m.takesPart() && m.epoch.IsFirst() {
+	if m.takesPart() && m.ballot.IsFirst() {
 		m.hold(above, above+leastRoom)
 	}
 }

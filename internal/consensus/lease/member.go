@@ -27,16 +27,16 @@ type Log struct {
 
 // Report is what a member says about the lease in every message.
 type Report struct {
-	// Epoch is the highest that the member has promised, or knows to have been won. Bound is zero
+	// Ballot is the highest that the member has promised, or knows to have been won. Bound is zero
 	// if it has noted none in that era.
-	Epoch Epoch               `json:"epoch"`
-	Bound timestamp.Timestamp `json:"bound,omitempty"`
-	// Holder has won that epoch, as far as the member knows. HolderClock is the latest reading of
+	Ballot Ballot              `json:"epoch"`
+	Bound  timestamp.Timestamp `json:"bound,omitempty"`
+	// Holder has won that ballot, as far as the member knows. HolderClock is the latest reading of
 	// its monotonic clock at which it is known to have held the lease.
 	Holder      VoterID       `json:"holder,omitempty"`
 	HolderClock time.Duration `json:"clock,omitempty"`
-	// Claims is the epoch of the member's own claim, for as long as that could still win.
-	Claims Epoch `json:"claims,omitempty"`
+	// Claims is the ballot of the member's own claim, for as long as that could still win.
+	Claims Ballot `json:"claims,omitempty"`
 	// Abstains says that the member takes no part in that era, since it has restarted.
 	Abstains bool `json:"abstains,omitempty"`
 	// ClosedBy is the entry of a later era, if the member has stored one. Bound is then final.
@@ -56,12 +56,12 @@ type Member struct {
 
 // inEra is the memory that belongs to the applied era. Its first fields are those of a Report.
 type inEra struct {
-	epoch       Epoch
+	ballot      Ballot
 	bound       timestamp.Timestamp
 	holder      VoterID
 	holderClock time.Duration
-	// highest is the highest epoch that any voter has reported.
-	highest Epoch
+	// highest is the highest ballot that any voter has reported.
+	highest Ballot
 	claim   *claim
 	tenure  *Tenure
 }
@@ -71,7 +71,7 @@ type Tenure struct {
 	Oracle *oracle.Oracle
 	// Limit has been noted by a majority.
 	Limit timestamp.Timestamp
-	// noted are the bounds that the other voters have reported in this epoch.
+	// noted are the bounds that the other voters have reported in this ballot.
 	noted map[VoterID]timestamp.Timestamp
 }
 
@@ -86,7 +86,7 @@ func (m *Member) Abstain() { m.abstainsThrough = m.log.Stored.Number }
 func (m *Member) Observe(log Log) {
 	if log.Era.Entry != m.log.Era.Entry {
 		m.leaveEra(log.Era.Entry)
-		m.inEra = inEra{epoch: FirstOf(log.Era.Number)}
+		m.inEra = inEra{ballot: FirstOf(log.Era.Number)}
 	}
 	m.log = log
 	if !m.takesPart() {
@@ -97,9 +97,9 @@ func (m *Member) Observe(log Log) {
 
 func (m *Member) shownEra() uint64 { return max(m.log.Era.Number, m.log.Stored.Number) }
 
-// Shown is the epoch in this member's replies to polls. They must not be counted if it abstains.
-func (m *Member) Shown() (epoch Epoch, counts bool) {
-	return max(m.epoch, FirstOf(m.shownEra())), m.shownEra() > m.abstainsThrough
+// Shown is the ballot in this member's replies to polls. They must not be counted if it abstains.
+func (m *Member) Shown() (ballot Ballot, counts bool) {
+	return max(m.ballot, FirstOf(m.shownEra())), m.shownEra() > m.abstainsThrough
 }
 
 func (m *Member) abstains() bool { return m.log.Era.Number <= m.abstainsThrough }
@@ -125,13 +125,13 @@ func (m *Member) safeBound() timestamp.Timestamp {
 
 // Report is for a message that leaves at this reading of the member's monotonic clock.
 func (m *Member) Report(now time.Duration) Report {
-	r := Report{Epoch: m.epoch, Bound: m.bound, Holder: m.holder, HolderClock: m.holderClock}
+	r := Report{Ballot: m.ballot, Bound: m.bound, Holder: m.holder, HolderClock: m.holderClock}
 	r.Abstains = m.abstains()
 	if m.tenure != nil {
 		r.HolderClock = now
 	}
-	if m.claim != nil && m.claim.epoch > m.epoch {
-		r.Claims = m.claim.epoch
+	if m.claim != nil && m.claim.ballot > m.ballot {
+		r.Claims = m.claim.ballot
 	}
 	if m.log.Stored.Number > m.log.Era.Number && !r.Abstains {
 		r.ClosedBy = m.log.Stored
@@ -144,38 +144,38 @@ func (m *Member) Report(now time.Duration) Report {
 func (m *Member) Hear(from VoterID, r Report) {
 	m.handover.hear(from, r)
 	m.Copy(from, r)
-	if m.tenure != nil && r.Epoch == m.epoch && r.Holder != 0 && m.isVoter(from) {
+	if m.tenure != nil && r.Ballot == m.ballot && r.Holder != 0 && m.isVoter(from) {
 		m.tenure.noted[from] = max(m.tenure.noted[from], r.Bound)
 		m.applyLimit()
 	}
 }
 
-// Copy takes the epoch and the bound from a report, but does not count on its sender to keep them.
+// Copy takes the ballot and the bound from a report, but does not count on its sender to keep them.
 func (m *Member) Copy(from VoterID, r Report) {
-	if r.Epoch.Era() != m.log.Era.Number || !m.takesPart() || !m.isVoter(from) {
+	if r.Ballot.Era() != m.log.Era.Number || !m.takesPart() || !m.isVoter(from) {
 		return
 	}
-	m.highest = max(m.highest, r.Epoch)
-	if r.Holder == 0 || r.Epoch < m.epoch {
+	m.highest = max(m.highest, r.Ballot)
+	if r.Holder == 0 || r.Ballot < m.ballot {
 		// A claim that has yet to win must not depose the holder, nor move time.
 		return
 	}
-	m.enter(r.Epoch)
+	m.enter(r.Ballot)
 	m.holder = r.Holder
 	m.holderClock = max(m.holderClock, r.HolderClock)
 	m.bound = max(m.bound, r.Bound)
 }
 
-// Covers says that a report, which has been heard, shows no epoch or bound that this member lacks.
+// Covers says that a report, which has been heard, shows no ballot or bound that this member lacks.
 func (m *Member) Covers(r Report) bool {
 	switch {
-	case max(r.Epoch, r.Claims) > m.epoch:
+	case max(r.Ballot, r.Claims) > m.ballot:
 		return false
-	case r.Epoch == 0 || r.Epoch.Era() < m.epoch.Era():
+	case r.Ballot == 0 || r.Ballot.Era() < m.ballot.Era():
 		return true
 	}
-	// Only an epoch that has been won is known to lie above the bounds of earlier ones.
-	return m.holder != 0 && (r.Epoch < m.epoch || r.Bound <= m.bound)
+	// Only a ballot that has been won is known to lie above the bounds of earlier ones.
+	return m.holder != 0 && (r.Ballot < m.ballot || r.Bound <= m.bound)
 }
 
 // Forget stops counting on the promise and the bound that a voter has given, and may have lost.
@@ -188,10 +188,10 @@ func (m *Member) Forget(voter VoterID) {
 	}
 }
 
-// enter moves on to an epoch, if that is later. It ends this member's tenure of an earlier one.
-func (m *Member) enter(epoch Epoch) {
-	if epoch > m.epoch {
-		m.epoch = epoch
+// enter moves on to a ballot, if that is later. It ends this member's tenure of an earlier one.
+func (m *Member) enter(ballot Ballot) {
+	if ballot > m.ballot {
+		m.ballot = ballot
 		m.holder = 0
 		m.holderClock = 0
 		m.tenure = nil
@@ -225,7 +225,7 @@ func (m *Member) applyLimit() {
 	t.Oracle.Raise(min(t.Limit, m.log.Ceiling))
 }
 
-// hold begins a tenure of the present epoch.
+// hold begins a tenure of the present ballot.
 func (m *Member) hold(above, limit timestamp.Timestamp) {
 	m.holder = m.self
 	m.bound = max(m.bound, above, limit)
@@ -240,8 +240,10 @@ func (m *Member) hold(above, limit timestamp.Timestamp) {
 // Release ends this member's tenure, if it has one.
 func (m *Member) Release() { m.tenure = nil }
 
-// IsOutbid says that some voter has promised a later epoch than this member has.
-func (m *Member) IsOutbid() bool { return m.highest > m.epoch }
+// IsOutbid says that some voter has promised a later ballot than this member has.
+func (m *Member) IsOutbid() bool { return m.highest > m.ballot }
 
-// IsShortOfTurns says that half of the era's turns have been used, so that another era is due.
-func (m *Member) IsShortOfTurns() bool { return max(m.epoch, m.highest).turn() > 1<<(turnBits-1) }
+// IsShortOfBallots says that half of the era's ballots have been used, so that another era is due.
+func (m *Member) IsShortOfBallots() bool {
+	return max(m.ballot, m.highest).withinEra() > 1<<(belowEraBits-1)
+}

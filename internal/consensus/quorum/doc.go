@@ -19,16 +19,16 @@
 //
 // # The rule
 //
-// Each holder has an epoch, which a majority has promised it, and which is above all earlier ones
+// Each holder has a ballot, which a majority has promised it, and which is above all earlier ones
 // (package lease). A frontend gathers requests, and only then polls the members. Each member
-// replies with the highest epoch that it knows. The holder adds a grant: the timestamps, and the
+// replies with the highest ballot that it knows. The holder adds a grant: the timestamps, and the
 // list of voters. The frontend uses the grant only when a majority of those voters has replied with
-// no epoch above the grant's. This is Raft's ReadIndex, made by the frontend, so that the grant and
-// its confirmation share one round trip.
+// no ballot above the grant's. This is Raft's ReadIndex, made by the frontend, so that the grant
+// and its confirmation share one round trip.
 //
 // A [TermCheck] applies the same rule to Raft's leader and its term, for routes, IDs and commands.
 // At format level 1, timestamps are checked in that way too. The code serves both kinds, so it
-// calls whoever grants the leader, and keeps the epoch in the Term of a [Fence].
+// calls whoever grants the leader, and keeps the ballot in the Term of a [Fence].
 //
 // # Why a paused holder cannot repeat a timestamp, or go back
 //
@@ -36,17 +36,17 @@
 //
 // The limit makes timestamps unique. A holder hands out only timestamps below a limit that a
 // majority has noted, and its successor starts above that. A deposed holder cannot raise its limit,
-// because a majority has left its epoch. So whatever A has left in memory is below everything that
+// because a majority has left its ballot. So whatever A has left in memory is below everything that
 // B hands out, and the two never overlap (packages lease and oracle).
 //
 // The quorum check keeps them in order. Suppose that anyone has received a timestamp from B before
 // a request is sent. Then:
 //
-//  1. B won the lease before the request was sent, so a majority knew B's epoch by then.
+//  1. B won the lease before the request was sent, so a majority knew B's ballot by then.
 //  2. The poll for that request leaves after the request has arrived, so every reply to it is made
 //     after B's win.
 //  3. Any two majorities have a member in common. So among the replies of any majority, at least
-//     one shows B's epoch or a later one.
+//     one shows B's ballot or a later one.
 //  4. That reply does not support A's grant, which is therefore never confirmed.
 //
 // A may still answer the poll, but the frontend throws its timestamps away, and asks again. The
@@ -54,14 +54,14 @@
 // confirmed, then B had given nobody a timestamp when the request was sent, and the answer is
 // correct however late it is delivered.
 //
-// Step 3 needs a member never to forget an epoch. One that has restarted has forgotten its
+// Step 3 needs a member never to forget a ballot. One that has restarted has forgotten its
 // promises, so its replies count for nothing until a later era of the lease has begun (package
 // lease). One that has come back with an empty or an old disk must first be admitted anew (package
 // leadership). Step 3 also needs the two majorities to overlap although members are added and
 // removed. They do, because the list of voters changes by one member at a time
 // (leadership/membership.go).
 //
-// A holder that is put back with its memory has not been replaced, so no epoch gives it away. The
+// A holder that is put back with its memory has not been replaced, so no ballot gives it away. The
 // tally therefore also passes over a reply that tells of that holder's future (putback.go).
 //
 // # A second problem: a frontend that cannot reach a majority

@@ -53,7 +53,7 @@ type PollReply struct {
 	// member is rejoining, or has not checked a leader's clock lately.
 	From    ID
 	Cluster uint64
-	// Fence has the lease's epoch for its term, except below format level 2 and in a TermCheck.
+	// Fence has the lease's ballot for its term, except below format level 2 and in a TermCheck.
 	Fence Fence
 	// LeaderClock is a reading of the monotonic clock of the member that leads under Fence. In a
 	// grant it is the present one, and from a follower the latest that it has heard. It is zero if

@@ -55,7 +55,7 @@ func (s *ServingState) Fence() Fence { return s.Term.Reply.Fence }
 func (s *ServingState) Leads() bool { return s.Term.Serves }
 
 // Grants says whether the member has begun to grant timestamps, and under which fence.
-// From format level 2, the Term of that fence is a lease.Epoch.
+// From format level 2, the Term of that fence is a lease.Ballot.
 func (s *ServingState) Grants() (Fence, bool) {
 	return s.Timestamps.Reply.Fence, s.Timestamps.Serves
 }

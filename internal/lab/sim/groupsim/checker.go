@@ -234,7 +234,7 @@ func (w *World) observeGranter(m *Member) {
 	}
 	c.granters[held] = self
 	if c.newestGrant.Before(fence) && fence != m.serving.Fence() {
-		w.tracef("%s holds the lease in epoch %v", m.name, lease.Epoch(fence.Term))
+		w.tracef("%s holds the lease in ballot %v", m.name, lease.Ballot(fence.Term))
 	}
 	if c.newestGrant.Before(fence) {
 		c.newestGrant = fence
@@ -315,7 +315,7 @@ func (w *World) Answers() int { return w.checker.answers }
 
 // Drift is how far the highest timestamp is ahead of the true time.
 func (w *World) Drift() time.Duration {
-	return time.Duration(w.checker.highest.Millis()-epochMillis)*time.Millisecond - w.now
+	return time.Duration(w.checker.highest.Millis()-beginMillis)*time.Millisecond - w.now
 }
 
 // Serves waits until the relay has answered a request sent from now on, and reports whether it did

@@ -13,7 +13,7 @@ func (m *Member) repliesCount() bool {
 	return m.serving.ReplyToPoll(m.monotonic(), quorum.TermCheck).From != 0
 }
 
-func (m *Member) isInFloorTerm() bool { return m.serving.Fence().Term > epochMillis }
+func (m *Member) isInFloorTerm() bool { return m.serving.Fence().Term > beginMillis }
 
 // hideWhatWasApplied keeps a member that is put back from being told so, as when it has caught up
 // with another member first.

@@ -58,7 +58,7 @@ func (w *World) recoverUnattended() (begun *int) {
 
 // comesBack says whether the group raises its ceiling past the present, and then serves.
 func (w *World) comesBack() bool {
-	beganMillis := epochMillis + w.now.Milliseconds()
+	beganMillis := beginMillis + w.now.Milliseconds()
 	w.Quiet = true
 	hasCommitted := w.RunUntil(2*time.Minute, func() bool {
 		leader := w.Leader()

@@ -23,7 +23,7 @@ var harms = map[string][]string{
 		"lacking-vote-leaves-no-list", "nap-hides-a-rollback", "paused-leader-grants",
 		"restart-does-not-abstain", "no-era-for-a-floor", "holders-clock-not-kept",
 		"promise-below-the-time", "time-passes-the-limit",
-		"terms-confirmed-by-epochs", "support-outlasts-solitude", "uncounted-leader-grants",
+		"terms-confirmed-by-ballots", "support-outlasts-solitude", "uncounted-leader-grants",
 		"old-answers-support-a-leader", "late-heartbeat-renews-support",
 		"late-message-vouches", "old-echo-renews-a-contact", "prompt-check-has-slack",
 		"time-before-the-log", "voters-past-overlooked",
@@ -83,7 +83,7 @@ var harms = map[string][]string{
 	},
 	"is prolonged: true": {
 		"prolonged-for-ever", "prolonged-at-any-time", "prolonged-by-any-voter",
-		"prolonged-in-any-epoch",
+		"prolonged-in-any-ballot",
 	},
 	"is prolonged: false":       {"support-not-prolonged"},
 	"has not stored the growth": {"fifth-vote-at-once"},

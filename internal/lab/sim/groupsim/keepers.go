@@ -44,7 +44,7 @@ func (k *keeper) addr() string { return fmt.Sprintf("node%d:1", k.id) }
 func (k *keeper) isReachedBy(m *Member) bool { return !k.isDown && !k.cutFrom[m] }
 
 func (k *keeper) wallMillis(w *World) int64 {
-	return epochMillis + (w.now + k.wallOffset).Milliseconds()
+	return beginMillis + (w.now + k.wallOffset).Milliseconds()
 }
 
 // AddKeepers registers storage nodes in three zones. The group must have a leader.

@@ -99,10 +99,10 @@ func TestWhatProlongsSupport(t *testing.T) {
 			s.Run(300 * time.Millisecond)
 		}, false},
 		"other voters": {func(s scene, voter *Member) { s.Cut(s.Holder(), voter) }, false},
-		"another epoch": {func(s scene, voter *Member) {
+		"another ballot": {func(s scene, voter *Member) {
 			s.rewrites = func(_, to *Member, m *leadership.Message) {
 				if to == voter {
-					m.Lease.Epoch--
+					m.Lease.Ballot--
 				}
 			}
 		}, false},

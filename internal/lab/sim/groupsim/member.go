@@ -81,7 +81,7 @@ func (m *Member) listed() leadership.Member {
 func (m *Member) time() leadership.Time {
 	return leadership.Time{
 		Now:        m.monotonic(),
-		WallMillis: epochMillis + (m.world.now + m.WallOffset).Milliseconds(),
+		WallMillis: beginMillis + (m.world.now + m.WallOffset).Milliseconds(),
 	}
 }
 

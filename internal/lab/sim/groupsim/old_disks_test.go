@@ -90,7 +90,7 @@ func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
 				if is := b.serving.Fence(); !fence.Before(is) {
 					t.Fatalf("the fence was %v, and is %v", fence, is)
 				}
-				latest := epochMillis + s.Now().Milliseconds() + leadership.FloorMarginMillis
+				latest := beginMillis + s.Now().Milliseconds() + leadership.FloorMarginMillis
 				if id := b.node.State().LastID(); id < given || id > leadership.IDFloorAt(latest) {
 					t.Fatalf("IDs up to %d were given, and they go on at %d", given, id)
 				}

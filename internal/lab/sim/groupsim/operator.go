@@ -30,7 +30,7 @@ func (w *World) newSurvey() recovery.Survey {
 		survey.Nodes[addr] = &pdext.RecoveryInfo{
 			Cluster:    w.checker.cluster,
 			Fence:      w.checker.newest,
-			WallMillis: epochMillis + (w.now + w.nodesWallOffset).Milliseconds(),
+			WallMillis: beginMillis + (w.now + w.nodesWallOffset).Milliseconds(),
 		}
 	}
 	return survey
@@ -67,7 +67,7 @@ func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recover
 // watchMillis is the time that an operator states. It is the true time, or that of the last
 // timestamp if that was so far ahead that they would know, as the command asks.
 func (w *World) watchMillis() int64 {
-	millis := epochMillis + w.now.Milliseconds()
+	millis := beginMillis + w.now.Milliseconds()
 	if lastMillis := w.checker.highest.Millis(); lastMillis > millis+leadership.FloorMarginMillis {
 		millis = lastMillis
 	}

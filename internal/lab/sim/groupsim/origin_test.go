@@ -19,7 +19,7 @@ import (
 func playFromFloor(t *testing.T, size int, lead time.Duration, scenario func(s scene)) {
 	for seed := range uint64(2) {
 		s := scene{New(seed, size), t}
-		floor := timestamp.At(epochMillis+lead.Milliseconds()) + 7
+		floor := timestamp.At(beginMillis+lead.Milliseconds()) + 7
 		s.Origin = leadership.Origin{Timestamp: floor, ID: 1 << 50, Cluster: 42}
 		s.checker.highest = floor
 		s.checker.margin = max(lead, 0) + 2*time.Minute
@@ -134,7 +134,7 @@ func TestALaterBackupIsRestoredAboveAnEarlierOnesLead(t *testing.T) {
 
 func TestAFloorFarAheadOfMostClocksIsRefused(t *testing.T) {
 	s := scene{New(1, 3), t}
-	s.Origin.Timestamp = timestamp.At(epochMillis + (2 * time.Hour).Milliseconds())
+	s.Origin.Timestamp = timestamp.At(beginMillis + (2 * time.Hour).Milliseconds())
 	s.Members[0].WallOffset = 2 * time.Hour
 	s.mustNotServe()
 	s.Members[0].Do(func(n *leadership.Node, now leadership.Time) {
@@ -159,7 +159,7 @@ func TestOnlyAClusterThatTakesOverADatabaseBeginsWithDeletionsHeld(t *testing.T)
 // The clock starts in the floor's own millisecond, so only the ceiling is above it from the start.
 func TestEveryLogHasACeilingAboveTheFloor(t *testing.T) {
 	s := scene{New(1, 3), t}
-	s.Origin.Timestamp = timestamp.At(epochMillis+time.Minute.Milliseconds()) + 7
+	s.Origin.Timestamp = timestamp.At(beginMillis+time.Minute.Milliseconds()) + 7
 	for s.Now() < 5*time.Second {
 		s.Run(time.Millisecond)
 		for _, m := range s.Members {

@@ -67,7 +67,7 @@ func TestIDsThatAreAheadOfTheTimeDoNotRepeat(t *testing.T) {
 	for _, restores := range []bool{false, true} {
 		play(t, 3, func(s scene) {
 			a, _, _ := s.three()
-			leapt := leadership.IDFloorAt(epochMillis + time.Hour.Milliseconds())
+			leapt := leadership.IDFloorAt(beginMillis + time.Hour.Milliseconds())
 			a.Do(func(n *leadership.Node, now leadership.Time) {
 				if err := n.Propose(now, n.Status().Term, 0, leapt, nil); err != nil {
 					t.Fatal(err)

@@ -55,7 +55,7 @@ func TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter(t *testing.T) 
 func (s scene) leadOfKeptTime() (lead time.Duration) {
 	for _, m := range s.Members {
 		m.Do(func(n *leadership.Node, t leadership.Time) {
-			kept := time.Duration(n.RecoveryInfo(t).ClockMillis-epochMillis) * time.Millisecond
+			kept := time.Duration(n.RecoveryInfo(t).ClockMillis-beginMillis) * time.Millisecond
 			lead = max(lead, kept-s.now)
 		})
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/ledgerline/meridian/internal/version"
 )
 
-// epochMillis is the true time at which every world begins.
-const epochMillis = 1_800_000_000_000
+// beginMillis is the true time at which every world begins.
+const beginMillis = 1_800_000_000_000
 
 // World is a group, a relay, and a client at each frontend.
 type World struct {
