@@ -6,7 +6,7 @@
 
 #include "sets.pml"
 
-#define LEASE 2
+#define VALIDITY 2
 #define END_OF_TIME 7
 #define NONE 0
 
@@ -57,7 +57,7 @@ inline endTerm() {
 inline restart(m) {
 	d_step {
 #ifdef OLD_RESTART
-		deadline[m] = now + LEASE;
+		deadline[m] = now + VALIDITY;
 #else
 		deadline[m] = NONE;
 #endif
@@ -71,9 +71,9 @@ inline settle() {
 	d_step {
 		isStored ->
 #ifdef FROM_SETTLING
-		deadline[leader] = now + LEASE;
+		deadline[leader] = now + VALIDITY;
 #else
-		deadline[leader] = publishedAt + LEASE;
+		deadline[leader] = publishedAt + VALIDITY;
 #endif
 		REQUIRE(newRollServes, publishedAt < now || SERVES)
 	}
@@ -110,7 +110,7 @@ active proctype cluster() {
 	:: tell()
 	:: inherit()
 	:: hasPromised = true
-	:: d_step { hasPromised && now >= storedAt + LEASE -> isReplaced = true }
+	:: d_step { hasPromised && now >= storedAt + VALIDITY -> isReplaced = true }
 	:: d_step { SERVES -> REQUIRE(replacedGroupIsSilent, !isReplaced) }
 	:: now == END_OF_TIME -> break
 	od

@@ -125,7 +125,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			deadlineGo, "min(n.rollDeadline, reserveAt)", "reserveAt"},
 		{"a restart renews the deadline", inSim, "TestAReplacedMajorityStaysSilent", `P\d`,
 			"internal/consensus/leadership/node.go", "n.detector = newDetector(t.Now)",
-			"n.detector = newDetector(t.Now); n.rollDeadline = t.Now + RollLease"},
+			"n.detector = newDetector(t.Now); n.rollDeadline = t.Now + RollValidity"},
 		{"no deadline is inherited", inSim, "TestAFailoverWaitsForNo", "no answer",
 			deadlineGo, "m.RollLeft > 0", "false"},
 		{"routes outlast the deadline", inSim, "TestRecoverBesideAMajority", "is confirmed",

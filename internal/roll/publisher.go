@@ -13,7 +13,7 @@ const (
 	// leadMillis is how far a new roll's horizon is ahead of the group's clock, and renewMillis is
 	// how often it is renewed. Without the reserve, that leaves 25 to 30 s in which keepers may be
 	// away, and it is as long that a recovery may have to wait.
-	leadMillis  = int64(leadership.RollLease/time.Millisecond) + leadership.ReserveMillis
+	leadMillis  = int64(leadership.RollValidity/time.Millisecond) + leadership.ReserveMillis
 	renewMillis = 5000
 	// spareIDs is how far the horizon is at least ahead of the last ID.
 	spareIDs = 1 << 24

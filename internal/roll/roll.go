@@ -184,12 +184,12 @@ func (r Roll) Judge(answered, switchedOff []uint64) Verdict {
 }
 
 // RunsOutIn is how much longer a group that cannot renew the roll may go on, if a keeper stored it
-// at least that long ago. It needs no wall clock, and outlasts leadership.RollLease. It allows for
-// clocks that are slow by a tenth, and for the second in which a member still counts as heard.
+// at least that long ago. It needs no wall clock, and outlasts leadership.RollValidity. It allows
+// for clocks that are slow by a tenth, and for the second in which a member still counts as heard.
 func (r Roll) RunsOutIn(age time.Duration) time.Duration {
 	lastsMillis := r.HorizonMillis - leadership.ReserveMillis - r.ClockMillis
 	lasts := time.Duration(lastsMillis) * time.Millisecond
-	return max(lasts+lasts/8-max(age, 0), 0) + leadership.AllHeardLease + time.Second/2
+	return max(lasts+lasts/8-max(age, 0), 0) + leadership.AllHeardValidity + time.Second/2
 }
 
 // Holding is what one keeper has on its disk.

@@ -127,7 +127,7 @@ func (o *Overview) mayBeTransient() bool {
 
 // findLeader returns the leader's status, and updates the members with what the leader knows of
 // them. A follower's idea of who leads may be out of date. So we believe only a member that names
-// itself, which it does only while it holds the lease.
+// itself, which it does only while it has a mandate.
 func (o *Overview) findLeader() (leader *Status) {
 	for _, m := range o.Members {
 		if m.Status == nil {

@@ -16,7 +16,7 @@ import (
 // slower than the rest.
 //
 // This only puts off steps that may be taken at any time, so nothing here bears on safety. What
-// counts as a contact or a lease stays the same. journal/congested-members.md has the figures.
+// counts as a contact or a mandate stays the same. journal/congested-members.md has the figures.
 
 const (
 	// An answer is late if it has taken lateMargin more than twice the usual round trip, or longer

@@ -6,11 +6,11 @@ import (
 )
 
 // A recovery may replace a majority that is only cut off. It first waits until the last roll that
-// the keepers have stored is RollLease old, and the old group must have stopped by then. The
+// the keepers have stored is RollValidity old, and the old group must have stopped by then. The
 // group's clock cannot see to that. It leaves out any pause that most wall clocks deny, and after a
 // restart it has only those to go by.
 //
-// So each roll has a deadline on the monotonic clock, as a lease does:
+// So each roll has a deadline on the monotonic clock:
 //
 //  1. The leader counts it from when it applies the roll, which is before any keeper is sent it. It
 //     comes into force once the roll is settled.
@@ -22,8 +22,8 @@ import (
 // its members (horizon.go) and its log is not in doubt (unproven.go). See spec/deadline.pml and
 // journal/bugs/old-majority-drops-pauses.md.
 
-// RollLease is how long a roll lets a group serve.
-const RollLease = 30 * time.Second
+// RollValidity is how long a roll lets a group serve.
+const RollValidity = 30 * time.Second
 
 // applyOwnHorizon follows a command of this leader's that has published or settled a roll.
 func (n *Node) applyOwnHorizon(before State) {
@@ -33,7 +33,7 @@ func (n *Node) applyOwnHorizon(before State) {
 	}
 	// A recovery that finds a cluster's first roll waits for it, even if it was never settled.
 	if isSettled || before.Records[HorizonKey] == nil {
-		n.rollDeadline = n.leading.publishedAt + RollLease
+		n.rollDeadline = n.leading.publishedAt + RollValidity
 	}
 }
 
@@ -59,7 +59,7 @@ func (n *Node) rollEnd() time.Duration {
 func (n *Node) replaceableAt() time.Duration {
 	end := n.rollEnd()
 	// A restore needs no member, so hearing them all shows nothing if they may all have been off.
-	if end < n.Now+AllHeardLease && !n.state.isUnproven() {
+	if end < n.Now+AllHeardValidity && !n.state.isUnproven() {
 		return max(end, n.peers.allHeardUntil(n.hardState.Voter, n.horizon.current().Voters))
 	}
 	return end

@@ -43,7 +43,7 @@
 // group that is still at format level 1 has no timestamp lease, and gets its timestamps in that way
 // too, with the ceiling for the limit.
 //
-// A leader or holder also stops granting once it has heard no majority for leaseDuration. That is
+// A leader or holder also stops granting once it has heard no majority for mandateLength. That is
 // only so that one which is cut off soon stops offering itself. Nobody waits for it to run out.
 //
 // # Why an old disk cannot vote

@@ -110,9 +110,9 @@ func (n *Node) standingInBallot(inTerm quorum.Standing) (s quorum.Standing) {
 	}
 	s.Serves = true
 	s.Reply.Voters = n.votersOfGrant(n.state.Members)
-	s.LeaseEnd = inTerm.LeaseEnd
+	s.MandateEnd = inTerm.MandateEnd
 	if n.holdsApart() {
-		s.LeaseEnd = n.peers.heardByMajorityAt() + leaseDuration
+		s.MandateEnd = n.peers.heardByMajorityAt() + mandateLength
 	}
 	return s
 }

@@ -26,8 +26,8 @@ const (
 	HorizonKey = "roll/horizon"
 	// ReserveMillis holds 2.6 billion timestamps, which last 29 minutes at 1.5 million a second.
 	ReserveMillis = 10_000
-	// AllHeardLease is how long the reserve may be used after every member was last heard.
-	AllHeardLease = time.Second
+	// AllHeardValidity is how long the reserve may be used after every member was last heard.
+	AllHeardValidity = time.Second
 
 	// leastForReserve is the smallest group that may use the reserve. A smaller one recovers after
 	// every reboot, and a copy of its disks could be doing so.
@@ -167,5 +167,5 @@ func (t *peerTable) allHeardUntil(self ID, voters []ID) time.Duration {
 		}
 		heardAfter = min(heardAfter, p.confirmed)
 	}
-	return heardAfter + AllHeardLease
+	return heardAfter + AllHeardValidity
 }

@@ -48,7 +48,7 @@ func TestAnAnswerToAForgottenMessageConfirmsNothing(t *testing.T) {
 	forgotten.Echo++
 	leader.Step(g.time(), forgotten)
 	if leader.peers.find(follower.id).confirmed == forgotten.Echo {
-		t.Fatal("the leader's lease rests on a message that it has not sent")
+		t.Fatal("the leader's mandate rests on a message that it has not sent")
 	}
 	leader.Step(g.time(), answer)
 	if leader.peers.find(follower.id).confirmed != answer.Echo {

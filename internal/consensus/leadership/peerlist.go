@@ -56,8 +56,8 @@ func errListsDisagree(list string, state State) error {
 }
 
 // checkPeersFlag stops a member that has caught up with a leader, and still finds no trace of its
-// --peers in the log. It waits for two leases first, because that leader may have been deposed, and
-// so not know of the latest changes of members. A list that has passed is not checked again.
+// --peers in the log. It waits for two mandates first, because that leader may have been deposed,
+// and so not know of the latest changes of members. A list that has passed is not checked again.
 func (n *Node) checkPeersFlag() {
 	caughtUp := n.raft != nil && n.state.IndexTerm == n.hardState.Term &&
 		(n.leads() || n.leaderPeer() != nil)
@@ -69,7 +69,7 @@ func (n *Node) checkPeersFlag() {
 	if n.listUnknownSince == 0 {
 		n.listUnknownSince = n.Now
 	}
-	if n.Now-n.listUnknownSince > 2*leaseDuration && n.state.Index >= n.peers.highestApplied() {
+	if n.Now-n.listUnknownSince > 2*mandateLength && n.state.Index >= n.peers.highestApplied() {
 		n.ready.Err = errListsDisagree(n.list, n.state)
 	}
 }

@@ -59,7 +59,7 @@ func (n *Node) standingInTerm() (s quorum.Standing) {
 	s.SupportEnd = max(n.supportEnd, 1)
 	if n.serving() {
 		s.Serves = true
-		s.LeaseEnd = n.leaseEnd()
+		s.MandateEnd = n.mandateEnd()
 		s.Reply.Voters = n.votersOfGrant(n.confirmingMembers())
 	}
 	return s

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A leader whose round trips are longer than its lease serves nothing. Yet late answers satisfy
+// A leader whose round trips are longer than its mandate serves nothing. Yet late answers satisfy
 // Raft, and late heartbeats keep the followers from standing. If the whole network is that slow, an
 // election would not help (congestion.go). The leader cannot tell the two cases apart, since all of
 // its links are slow in both. So each member says whether it has a prompt majority, and a leader
@@ -15,7 +15,7 @@ import (
 // Nothing here bears on safety: a leader may hand over or fall silent at any time.
 
 const (
-	// A leader is too slow a little before its lease lapses, since its followers' clocks may be
+	// A leader is too slow a little before its mandate lapses, since its followers' clocks may be
 	// faster, and would end their contacts first. A voter must be clearly better to replace it, or
 	// the lead would keep moving in a network whose round trips are all near the limit.
 	slownessMargin    = 50 * time.Millisecond

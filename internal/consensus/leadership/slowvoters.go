@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// The verified voters may be a majority, and yet too far apart to keep a leader's lease. A member
+// The verified voters may be a majority, and yet too far apart to keep a leader's mandate. A member
 // without a vote could make a prompt majority with some of them, but no leader serves to admit it.
 // Were the slow one dead, the rest would recover by themselves. So such a member has the group
-// regroup, which needs no lease. If that would not give it a vote, it calls for a recovery.
+// regroup, which needs no mandate. If that would not give it a vote, it calls for a recovery.
 //
 // Nothing here bears on safety: a voter may resign, and a recovery may begin, at any time.
 
@@ -48,7 +48,7 @@ func (h *health) regroupingMakesPromptMajority(best *evidence) bool {
 	return wasVoter && isVoter && h.hasOutpacedVoters(congestedPatience)
 }
 
-// isOutpaced says that this leader has no lease, and is only in the way of such a member.
+// isOutpaced says that this leader has no mandate, and is only in the way of such a member.
 func (h *health) isOutpaced() bool {
 	outpaces := func(p *peer) bool { return p.last.OutpacesVoters && h.peers.up(p) }
 	return slices.ContainsFunc(h.peers.all, outpaces) && !h.hasMajorityWithin(maxRoundTrip)

@@ -37,7 +37,7 @@ const (
 	// causes, such as the delay of a message, stay far below it.
 	maxClockLagMillis = 1000
 	// supportFor is how long a follower's poll replies count after it has last checked a leader's
-	// clock. It outlasts an ordinary failover, and the leader's lease.
+	// clock. It outlasts an ordinary failover, and the leader's mandate.
 	supportFor = time.Second
 	// A leader's time is taken as it is from a message that took up to promptRoundTrip.
 	promptRoundTrip = 50 * time.Millisecond

@@ -41,9 +41,9 @@ func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
 func leaderAndFollower() (leader, follower *ServingState) {
 	leader = &ServingState{Oracle: oracle.New(0, 1<<62), TimestampsEnd: time.Hour}
 	leader.Timestamps = Standing{
-		Reply:    PollReply{From: 1, Voters: Voters{1, 2, 3}},
-		Serves:   true,
-		LeaseEnd: time.Hour,
+		Reply:      PollReply{From: 1, Voters: Voters{1, 2, 3}},
+		Serves:     true,
+		MandateEnd: time.Hour,
 	}
 	follower = &ServingState{Timestamps: Standing{
 		Reply:      PollReply{From: 2, LeaderClock: time.Second},

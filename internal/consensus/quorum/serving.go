@@ -10,14 +10,14 @@ import (
 // Standing is a member's part in one of the two kinds of quorum check.
 type Standing struct {
 	Reply PollReply
-	// Serves says that the member makes the grants, which it does until LeaseEnd.
-	Serves   bool
-	LeaseEnd time.Duration
+	// Serves says that the member makes the grants, which it does until MandateEnd.
+	Serves     bool
+	MandateEnd time.Duration
 	// SupportEnd, unless it is zero, is when the reply stops counting (leadership/timekeeping.go).
 	SupportEnd time.Duration
 }
 
-func (s *Standing) grants(now time.Duration) bool { return s.Serves && now < s.LeaseEnd }
+func (s *Standing) grants(now time.Duration) bool { return s.Serves && now < s.MandateEnd }
 
 func (s *Standing) hasLapsed(now time.Duration) bool {
 	return s.SupportEnd != 0 && now >= s.SupportEnd
@@ -51,7 +51,7 @@ type ServingState struct {
 // Fence is the highest generation and term that the member knows.
 func (s *ServingState) Fence() Fence { return s.Term.Reply.Fence }
 
-// Leads says whether the member has begun to serve as leader. Its lease may have lapsed since.
+// Leads says whether the member has begun to serve as leader. Its mandate may have lapsed since.
 func (s *ServingState) Leads() bool { return s.Term.Serves }
 
 // Grants says whether the member has begun to grant timestamps, and under which fence.
@@ -60,9 +60,9 @@ func (s *ServingState) Grants() (Fence, bool) {
 	return s.Timestamps.Reply.Fence, s.Timestamps.Serves
 }
 
-// HoldsLease says whether the member leads, as far as it can tell without asking the others. A
+// HasMandate says whether the member leads, as far as it can tell without asking the others. A
 // leader that was paused can be wrong about that, so the answer is only good as a hint.
-func (s *ServingState) HoldsLease(now time.Duration) bool { return s.Term.grants(now) }
+func (s *ServingState) HasMandate(now time.Duration) bool { return s.Term.grants(now) }
 
 // MayBeReplaced is false if the member leads, and knows that no recovery has replaced its group.
 // A quorum check cannot show that, since a recovery needs no majority.

@@ -248,7 +248,7 @@ func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 		members := fe.members()
 		if member := fe.config.Member; member != nil {
 			self.Flags |= fastlane.IsMember
-			if member.ServingState().HoldsLease(now) {
+			if member.ServingState().HasMandate(now) {
 				self.Flags |= fastlane.IsLeader
 			}
 			fe.roster.compile(self, members, now)

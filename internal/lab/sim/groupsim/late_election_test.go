@@ -70,7 +70,7 @@ func TestTheFirstTimestampIsOnTimeThoughTheDisksAreSlowAfterAPause(t *testing.T)
 	}
 }
 
-// The leader's disk is well, so it keeps its lease. But no follower can store the new ceiling.
+// The leader's disk is well, so it keeps its mandate. But no follower can store the new ceiling.
 func TestTheFirstTimestampIsOnTimeThoughTheFollowersDisksStallForLong(t *testing.T) {
 	const pause = time.Minute
 	for _, late := range []time.Duration{0, 1200 * time.Millisecond, 4500 * time.Millisecond} {

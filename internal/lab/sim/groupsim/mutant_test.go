@@ -9,9 +9,9 @@ import (
 func TestEachMissingSafeguardIsCaught(t *testing.T) {
 	const leadership = "internal/consensus/leadership/"
 	const quorum = "internal/consensus/quorum/"
-	noLease := []mutant.Edit{{
+	noMandate := []mutant.Edit{{
 		File: quorum + "serving.go",
-		Old:  "now < s.LeaseEnd",
+		Old:  "now < s.MandateEnd",
 		New:  "true",
 	}}
 	noQuorumCheck := []mutant.Edit{{
@@ -108,7 +108,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestSlowOrHungFollowerDisks",
 			"above the committed ceiling",
 		},
-		"skipping the lease": {noLease, "TestALeaderWhoseDiskHangsLosesItsLease",
+		"skipping the mandate": {noMandate, "TestALeaderWhoseDiskHangsLosesItsMandate",
 			"a frontend answers"},
 		"skipping the quorum check":             {noQuorumCheck, "TestALeaderThatWakes", "P1"},
 		"skipping the quorum check, in a storm": {noQuorumCheck, "TestStorms", `P\d`},

@@ -286,7 +286,7 @@ func TestALeaderWhoseDiskHangsGivesWayWithoutAStall(t *testing.T) {
 	})
 }
 
-func TestALeaderWhoseDiskHangsLosesItsLeaseEvenWithNoSuccessor(t *testing.T) {
+func TestALeaderWhoseDiskHangsLosesItsMandateEvenWithNoSuccessor(t *testing.T) {
 	play(t, 1, func(s scene) {
 		s.Leader().HangDisk(true)
 		s.Run(3 * time.Second)
