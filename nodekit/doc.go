@@ -42,7 +42,7 @@
 //	uplink       the session with the coordinator's leader
 //	reporter     which ranges report, and when; digests; demanded quorum checks
 //	coord        finding the leader, and the calls of joining
-//	copygrant    the lease on a copy's rate
+//	copygrant    the grant of a copy's rate, which expires
 //	locksearch   the search for locks that clears a safe point
 //	protocol     the messages
 //	model        the terms that they carry

@@ -9,7 +9,7 @@
 
 #include "sets.pml"
 
-#define LEASE 1
+#define DELEGATION 1
 #ifndef END_OF_TIME
 #define END_OF_TIME 3
 #endif
@@ -54,7 +54,7 @@ inline change() {
 
 inline noteTime() {
 	now = oracle;
-	WHEN(closedUntil == UNKNOWN) closedUntil = now + LEASE END
+	WHEN(closedUntil == UNKNOWN) closedUntil = now + DELEGATION END
 }
 
 #define UNAWARE (namesHolder && number != 0 && heldEpoch <= epoch)
@@ -89,7 +89,7 @@ active proctype world() {
 	/* The first leader may log a limit at any time, and either may lift it. */
 	:: d_step {
 		!isSecondTerm && isLogged && limit == 0 ->
-		noteTime(); limit = now + LEASE; loggedLimit = limit
+		noteTime(); limit = now + DELEGATION; loggedLimit = limit
 	}
 	:: d_step { limit = 0 }
 	:: d_step {
@@ -131,7 +131,7 @@ active proctype world() {
 		isLogged = true;
 		noteTime();
 		WHEN(number == 0) recall() END;
-		ends = now + LEASE;
+		ends = now + DELEGATION;
 #ifndef NO_LIMIT
 		WHEN(limit != 0 && limit < ends) ends = limit END;
 #endif

@@ -28,23 +28,23 @@ type RouteVersion struct {
 	Epoch rangemap.Epoch
 }
 
-// PinLease names a lease. Pins that were granted under another are void.
-type PinLease struct {
+// Delegation names a delegation. Pins that were granted under another are void.
+type Delegation struct {
 	Fence  leadership.Fence
 	Number uint64
 }
 
 // Pins answers a request to pin routes.
 type Pins struct {
-	Lease PinLease
-	// EndsMillis is the last time of the oracle that the lease covers.
+	Delegation Delegation
+	// EndsMillis is the last time of the oracle that the delegation covers.
 	EndsMillis int64
 	// IsPinned has an element for each route of the request.
 	IsPinned []bool
 }
 
 // SetRoutesToPin turns a request for a node into that node's request for pins. With no routes, it
-// only renews the lease.
+// only renews the delegation.
 func SetRoutesToPin(r *pdpb.GetStoreRequest, routes []RouteVersion) {
 	list := []uint64{uint64(len(routes))}
 	for _, route := range routes {
@@ -68,8 +68,8 @@ func RoutesToPinOf(r *pdpb.GetStoreRequest) (routes []RouteVersion, ok bool) {
 
 // SetPins adds the answer to a request for pins.
 func SetPins(r *pdpb.GetStoreResponse, p Pins) {
-	fence := p.Lease.Fence
-	list := []uint64{fence.Generation, fence.Term, p.Lease.Number, uint64(p.EndsMillis)}
+	fence := p.Delegation.Fence
+	list := []uint64{fence.Generation, fence.Term, p.Delegation.Number, uint64(p.EndsMillis)}
 	for _, isPinned := range p.IsPinned {
 		list = append(list, protowire.EncodeBool(isPinned))
 	}
@@ -83,7 +83,7 @@ func PinsOf(r *pdpb.GetStoreResponse, routes int) (p Pins, ok bool) {
 	if len(list) != headNumbers+routes {
 		return Pins{}, false
 	}
-	p.Lease = PinLease{leadership.Fence{Generation: list[0], Term: list[1]}, list[2]}
+	p.Delegation = Delegation{leadership.Fence{Generation: list[0], Term: list[1]}, list[2]}
 	p.EndsMillis = int64(list[3])
 	for _, flag := range list[headNumbers:] {
 		p.IsPinned = append(p.IsPinned, flag == 1)

@@ -19,17 +19,18 @@ import (
 )
 
 const (
-	// pinsKey is in the log while any lease may be running. Its value is true, or the leases'
-	// limit. A leader below limitLevel would leave a limit in the log, and not keep to it.
+	// pinsKey is in the log while any delegation may be running. Its value is true, or the
+	// delegations' limit. A leader below limitLevel would leave a limit in the log, and not keep to
+	// it.
 	pinsKey    = recordPrefix + "pins"
 	limitLevel = 3
-	// pinsInterval is how often the leases are compared with the oracle's time.
+	// pinsInterval is how often the delegations are compared with the oracle's time.
 	pinsInterval = 250 * time.Millisecond
 )
 
-// pinsRecord keeps pinsKey in step with the table of leases.
+// pinsRecord keeps pinsKey in step with the table of delegations.
 type pinsRecord struct {
-	// mu is held while the record changes or a lease is renewed. It is taken before the map's
+	// mu is held while the record changes or a delegation is renewed. It is taken before the map's
 	// locks. Its holder may change the table within readRoutes, since every other user of the table
 	// is about to change a route, and so shuts out the readers. No pin waits for the map lock.
 	mu sync.Mutex
@@ -57,7 +58,7 @@ func (l *Leader) loadPins(records map[string][]byte) {
 	}
 }
 
-// PinRoutes renews a node's lease, and pins those of some routes that a lookup would give.
+// PinRoutes renews a node's delegation, and pins those of some routes that a lookup would give.
 func (l *Leader) PinRoutes(
 	ctx context.Context, node rangemap.NodeID, routes []pdext.RouteVersion,
 ) (pdext.Pins, error) {
@@ -77,9 +78,9 @@ func (l *Leader) PinRoutes(
 	var newest rangemap.Stamp
 	err = l.withPinsLogged(func(m *rangemap.Map) {
 		table := &l.corroboration.pins
-		lease := table.Renew(node, now.Millis())
-		granted.Lease = pdext.PinLease{Fence: l.fence, Number: lease.Number}
-		granted.EndsMillis = lease.EndsMillis
+		delegation := table.Renew(node, now.Millis())
+		granted.Delegation = pdext.Delegation{Fence: l.fence, Number: delegation.Number}
+		granted.EndsMillis = delegation.EndsMillis
 		for i, asked := range routes {
 			r, isKnown := m.Stored(asked.ID)
 			isCurrent := isKnown && (upToDate || r.Fresh) && r.Epoch == asked.Epoch
@@ -90,7 +91,8 @@ func (l *Leader) PinRoutes(
 		}
 	})
 	if err == nil {
-		// This also shows that the next term's first timestamp will be above the lease's beginning.
+		// This also shows that the next term's first timestamp will be above the delegation's
+		// beginning.
 		err = l.awaitMayGiveOut(ctx, newest)
 	}
 	if err != nil {
@@ -137,7 +139,8 @@ func (l *Leader) pinsLoop() {
 	}
 }
 
-// expirePins takes no timestamp unless there may be leases. After a failure it is called again.
+// expirePins takes no timestamp unless there may be delegations. After a failure it is called
+// again.
 func (l *Leader) expirePins() {
 	if l.member.Record(pinsKey) == nil {
 		return

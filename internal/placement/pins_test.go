@@ -38,7 +38,7 @@ func (f *fleet) setOracle(millis int64) {
 	f.oracleTime.Store(&[2]time.Duration{time.Duration(millis) * time.Millisecond})
 }
 
-func TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheLease(t *testing.T) {
+func TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheDelegation(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -54,7 +54,8 @@ func TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheLease(t *testing.T) {
 			f.holdsBack(changed)
 			f.setOracle(granted.EndsMillis)
 			renewed := f.pin(1)
-			want(t, "the recalled lease goes on", renewed.Lease == granted.Lease, false)
+			want(t, "the recalled delegation goes on",
+				renewed.Delegation == granted.Delegation, false)
 			want(t, "the recalled route is pinned", renewed.IsPinned[0], false)
 			f.holdsBack(changed)
 			f.setOracle(granted.EndsMillis + 1)
@@ -80,7 +81,8 @@ func TestAHolderCannotPutOffItsOwnRemovalButTheNextWaits(t *testing.T) {
 	}
 	f, granted := newPinnedFleet(t)
 	f.takes(f.report(report(200, "g", "p", 3, 2), 1, 2, 4))
-	want(t, "the departed holder's lease goes on", f.pin(2).Lease == granted.Lease, false)
+	want(t, "the departed holder's delegation goes on",
+		f.pin(2).Delegation == granted.Delegation, false)
 	next := f.report(report(200, "g", "p", 3, 3), 1, 5, 4)
 	f.holdsBack(next)
 	f.setOracle(granted.EndsMillis + 1)
@@ -122,11 +124,11 @@ func (f *fleet) reconnect() {
 	f.answers(2, protocol.Holds)
 }
 
-// splitAmidFailovers begins a term every 400 ms, in which node 3 renews its lease. It returns
-// whether a split got in within 5 s, and fails if a lease was running then.
+// splitAmidFailovers begins a term every 400 ms, in which node 3 renews its delegation. It returns
+// whether a split got in within 5 s, and fails if a delegation was running then.
 func splitAmidFailovers(f *fleet, granted pdext.Pins) bool {
 	const termMillis = 400
-	began := granted.EndsMillis - pins.LeaseMillis
+	began := granted.EndsMillis - pins.DelegationMillis
 	for now := began; now < began+5000; now += termMillis {
 		f.setOracle(now)
 		f.beginTerm()
@@ -135,7 +137,7 @@ func splitAmidFailovers(f *fleet, granted pdext.Pins) bool {
 			granted = renewed
 		}
 		if limit, err := strconv.ParseInt(string(f.Record("placement/pins")), 10, 64); err == nil {
-			want(f.t, "a lease ends beyond the limit", granted.EndsMillis > limit, false)
+			want(f.t, "a delegation ends beyond the limit", granted.EndsMillis > limit, false)
 		}
 		split := f.report(report(200, "g", "k", 4, 1))
 		f.clock.Sleep(termMillis * time.Millisecond)
@@ -147,14 +149,14 @@ func splitAmidFailovers(f *fleet, granted pdext.Pins) bool {
 	return false
 }
 
-func TestASplitGetsInAlthoughEveryTermIsShorterThanALease(t *testing.T) {
+func TestASplitGetsInAlthoughEveryTermIsShorterThanADelegation(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
 	want(t, "the split has a route", splitAmidFailovers(newPinnedFleet(t)), true)
 }
 
-func TestALimitOnLeasesLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel(t *testing.T) {
+func TestALimitOnDelegationsLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -167,7 +169,8 @@ func TestALimitOnLeasesLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel(t *testing.
 		f.holdsBack(f.report(report(200, "g", "k", 4, 1)))
 		want(t, "the log has a limit", string(f.Record("placement/pins")) != "true", isLimited)
 		f.setOracle(granted.EndsMillis + 1)
-		want(t, "the lease's end", f.pin(1).EndsMillis, granted.EndsMillis+1+pins.LeaseMillis)
+		want(t, "the delegation's end",
+			f.pin(1).EndsMillis, granted.EndsMillis+1+pins.DelegationMillis)
 		want(t, "the log after the limit", string(f.Record("placement/pins")), "true")
 	}
 }
@@ -179,10 +182,10 @@ func TestOnlyANodeItselfPinsAndOnlyAfterFinalizing(t *testing.T) {
 	f := newFleet(t, true)
 	ctx := trust.WithCaller(f.ctx, f.joiner(4, true).Caller)
 	_, err := f.leader.PinRoutes(ctx, 3, nil)
-	want(t, "another's lease is granted", err == nil, false)
+	want(t, "another's delegation is granted", err == nil, false)
 	f.unfinalized.Store(true)
 	_, err = f.leader.PinRoutes(ctx, 4, nil)
-	want(t, "a lease is granted at level 1", err == nil, false)
+	want(t, "a delegation is granted at level 1", err == nil, false)
 }
 
 func TestEachRuleOfPinsIsMissedWhenRemoved(t *testing.T) {
@@ -204,12 +207,12 @@ func TestEachRuleOfPinsIsMissedWhenRemoved(t *testing.T) {
 			"l.corroboration.pins.Inherit(limit)", ""},
 		"no limit": {"TestASplitGetsIn", "has a route: got false", wiring,
 			"co.pins.SetLimit()", ""},
-		"leases pass the limit": {"TestASplitGetsIn", "beyond the limit", table,
+		"delegations pass the limit": {"TestASplitGetsIn", "beyond the limit", table,
 			"cmp.Or(t.limit, unknown))", "unknown)"},
-		"a lifted limit stays logged": {"TestALimitOnLeases", "after the limit", wiring,
+		"a lifted limit stays logged": {"TestALimitOnDelegations", "after the limit", wiring,
 			"value != l.pinsRecord.logged", "value != l.pinsRecord.logged && (value != true || " +
 				"l.pinsRecord.logged == nil)"},
-		"a limit at level 2": {"TestALimitOnLeases", "has a limit", wiring,
+		"a limit at level 2": {"TestALimitOnDelegations", "has a limit", wiring,
 			"limitLevel = 3", "limitLevel = 2"},
 		"gaps are filled": {"TestPinsOutlast", "got in", "placement/corroborate.go",
 			"co.pins.IsClosed()", "false"},
@@ -224,8 +227,8 @@ func TestEachRuleOfPinsIsMissedWhenRemoved(t *testing.T) {
 
 func TestEachRuleOfAHolderOfPinsIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []mutant.Mutant{
-		{Old: " && millis <= r.endsMillis", Says: "beyond its lease"},
-		{Old: "granted.Lease != r.lease || ", Says: "under another lease"},
+		{Old: " && millis <= r.endsMillis", Says: "beyond its delegation"},
+		{Old: "granted.Delegation != r.delegation || ", Says: "under another delegation"},
 	} {
 		t.Run(m.Says, func(t *testing.T) {
 			m.File = "internal/store/pinned/pinned.go"

@@ -24,4 +24,4 @@ It needs format level 3, since a leader of 0.2.0 would leave the limit in the lo
 
 **Cost.** After two failovers within about 2 s, while changes wait, there are no pins for 1.5 s. Gateways then look routes up. Terms of under 250 ms can still starve a change.
 
-**Tests.** `TestASplitGetsInAlthoughEveryTermIsShorterThanALease`, and `TestALimitOnLeasesLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel`.
+**Tests.** `TestASplitGetsInAlthoughEveryTermIsShorterThanADelegation`, and `TestALimitOnDelegationsLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel`.

@@ -2,9 +2,9 @@
 //
 // The coordinator keeps copies within its budgets by reserving a rate for each. It cannot keep a
 // reservation for ever, and cannot always reach the node to stop the copy. So a command that gives
-// a learner's copy a rate is a lease, called a grant, and the sender pauses a copy whose grant has
-// not been renewed. The rate is reserved at one sending node, so a range's next leader waits for a
-// grant of its own. PD gives no rates, and a copy that it has asked for needs no grant.
+// a learner's copy a rate expires. It is called a grant, and the sender pauses a copy whose grant
+// has not been renewed. The rate is reserved at one sending node, so a range's next leader waits
+// for a grant of its own. PD gives no rates, and a copy that it has asked for needs no grant.
 //
 // The copy is not ended at once, because the coordinator may only be away, and a long copy would
 // then never fit between two outages. It ends when the coordinator has been there, and silent about

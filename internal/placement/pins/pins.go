@@ -11,28 +11,29 @@ import (
 
 // All times here are the oracle's, in milliseconds.
 const (
-	// LeaseMillis is the length of a lease, and so the longest that a change waits for one.
-	LeaseMillis = 1500
+	// DelegationMillis is the length of a delegation, and so the longest that a change waits for
+	// one.
+	DelegationMillis = 1500
 	// unpinnedMillis is how long a recalled route stays unpinned after its wait. The change that
 	// waited is tried again every 500 ms.
 	unpinnedMillis = 5000
 )
 
-// Lease is a node's right to pins. They are void under any other number.
-type Lease struct {
+// Delegation is a node's right to pins. They are void under any other number.
+type Delegation struct {
 	Number     uint64
 	EndsMillis int64
 }
 
-// Table has the leases of one term. Its zero value has none, and knows of no earlier ones.
+// Table has the delegations of one term. Its zero value has none, and knows of no earlier ones.
 type Table struct {
 	// now is that of a timestamp which has been issued.
-	now        int64
-	lastNumber uint64
-	leases     map[rangemap.NodeID]Lease
+	now         int64
+	lastNumber  uint64
+	delegations map[rangemap.NodeID]Delegation
 	// closedUntil is 0, or the end of some pins of which the table has no record.
 	closedUntil int64
-	// limit is 0, or a time after which no lease of any term ends. It is lifted after liftsAt.
+	// limit is 0, or a time after which no delegation of any term ends. It is lifted after liftsAt.
 	limit, liftsAt int64
 	// recalled has the routes that get no more pins, each with the end of its last.
 	recalled map[version]int64
@@ -52,24 +53,24 @@ type departure struct {
 
 const unknown = math.MaxInt64
 
-// Inherit says that an earlier term's leases may be running, and takes the Limit that the log has.
-// It must precede any other call.
+// Inherit says that an earlier term's delegations may be running, and takes the Limit that the log
+// has. It must precede any other call.
 func (t *Table) Inherit(limit int64) {
 	t.closedUntil = cmp.Or(limit, unknown)
 	t.limit = limit
-	// The changes that have waited must get in before new leases close the next term again.
-	t.liftsAt = limit + LeaseMillis
+	// The changes that have waited must get in before new delegations close the next term again.
+	t.liftsAt = limit + DelegationMillis
 }
 
-// Limit returns 0, or a time after which no lease ends. The log must not go on naming one that has
-// been lifted, once a lease is given to its holder.
+// Limit returns 0, or a time after which no delegation ends. The log must not go on naming one that
+// has been lifted, once a delegation is given to its holder.
 func (t *Table) Limit() int64 { return t.limit }
 
 // SetLimit is for when changes wait because the table is closed. It must follow an Advance. If this
 // term lasts until the table opens, the limit is lifted before any renewal has fallen short.
 func (t *Table) SetLimit() {
 	if t.IsClosed() && t.limit == 0 {
-		t.limit = t.now + LeaseMillis + LeaseMillis/2
+		t.limit = t.now + DelegationMillis + DelegationMillis/2
 		t.liftsAt = t.closedUntil
 	}
 }
@@ -80,7 +81,9 @@ func (t *Table) Advance(now int64) {
 	if t.closedUntil < t.now {
 		t.closedUntil = 0
 	}
-	maps.DeleteFunc(t.leases, func(_ rangemap.NodeID, l Lease) bool { return l.EndsMillis < t.now })
+	maps.DeleteFunc(t.delegations, func(_ rangemap.NodeID, d Delegation) bool {
+		return d.EndsMillis < t.now
+	})
 	maps.DeleteFunc(t.recalled, func(_ version, until int64) bool {
 		return until+unpinnedMillis < t.now
 	})
@@ -92,39 +95,41 @@ func (t *Table) Advance(now int64) {
 func (t *Table) noteTime(now int64) {
 	t.now = max(t.now, now)
 	if t.closedUntil == unknown {
-		t.closedUntil = now + LeaseMillis
+		t.closedUntil = now + DelegationMillis
 	}
 	if t.liftsAt < t.now {
 		t.limit = 0
 	}
 }
 
-// IsIdle says that no lease of any term is running, and that the passing of time changes nothing.
+// IsIdle says that no delegation of any term is running, and that the passing of time changes
+// nothing.
 func (t *Table) IsIdle() bool {
-	return !t.IsClosed() && t.limit == 0 && len(t.leases)+len(t.recalled)+len(t.departed) == 0
+	return !t.IsClosed() && t.limit == 0 && len(t.delegations)+len(t.recalled)+len(t.departed) == 0
 }
 
 // IsClosed says that keys which have no route may be pinned, and so must not be given one.
 func (t *Table) IsClosed() bool { return t.closedUntil != 0 }
 
-// Renew begins or extends a node's lease. now is as for Advance.
-func (t *Table) Renew(node rangemap.NodeID, now int64) Lease {
+// Renew begins or extends a node's delegation. now is as for Advance.
+func (t *Table) Renew(node rangemap.NodeID, now int64) Delegation {
 	t.noteTime(now)
-	if t.leases == nil {
-		t.leases = map[rangemap.NodeID]Lease{}
+	if t.delegations == nil {
+		t.delegations = map[rangemap.NodeID]Delegation{}
 		t.recalled = map[version]int64{}
 		t.departed = map[rangemap.RangeID]departure{}
 	}
-	lease, isRunning := t.leases[node]
+	delegation, isRunning := t.delegations[node]
 	if !isRunning {
-		lease.Number = t.nextNumber()
+		delegation.Number = t.nextNumber()
 	}
-	lease.EndsMillis = min(t.now+LeaseMillis, cmp.Or(t.limit, unknown))
-	t.leases[node] = lease
-	if lease.EndsMillis < t.now {
-		delete(t.leases, node) // The limit has passed, so this lease must hold no change up.
+	delegation.EndsMillis = min(t.now+DelegationMillis, cmp.Or(t.limit, unknown))
+	t.delegations[node] = delegation
+	if delegation.EndsMillis < t.now {
+		// The limit has passed, so this delegation must hold no change up.
+		delete(t.delegations, node)
 	}
-	return lease
+	return delegation
 }
 
 func (t *Table) nextNumber() uint64 {
@@ -132,7 +137,7 @@ func (t *Table) nextNumber() uint64 {
 	return t.lastNumber
 }
 
-// MayPin says whether a node that has just renewed its lease may pin a route of the range map.
+// MayPin says whether a node that has just renewed its delegation may pin a route of the range map.
 func (t *Table) MayPin(node rangemap.NodeID, route *rangemap.Range) bool {
 	_, isNamed := route.On(node)
 	_, isRecalled := t.recalled[version{route.ID, route.Epoch}]
@@ -141,16 +146,16 @@ func (t *Table) MayPin(node rangemap.NodeID, route *rangemap.Range) bool {
 
 // RecallAll is for when routes are taken out of the range map with none in their place.
 func (t *Table) RecallAll() {
-	t.closedUntil = max(t.closedUntil, t.recall(slices.Sorted(maps.Keys(t.leases))))
+	t.closedUntil = max(t.closedUntil, t.recall(slices.Sorted(maps.Keys(t.delegations))))
 }
 
 // recall voids the pins of some holders from their next renewal on, and returns when they end.
 func (t *Table) recall(holders []rangemap.NodeID) (until int64) {
 	for _, node := range holders {
-		lease := t.leases[node]
-		lease.Number = t.nextNumber()
-		t.leases[node] = lease
-		until = max(until, lease.EndsMillis)
+		delegation := t.delegations[node]
+		delegation.Number = t.nextNumber()
+		t.delegations[node] = delegation
+		until = max(until, delegation.EndsMillis)
 	}
 	return until
 }
@@ -174,7 +179,7 @@ func (t *Table) Admit(c Change) bool {
 		if _, stays := c.To.On(replica.Node); !stays {
 			leaving = append(leaving, replica.Node)
 		}
-		if _, hasLease := t.leases[replica.Node]; hasLease && !c.IsHeldBy(replica.Node) {
+		if _, isHolder := t.delegations[replica.Node]; isHolder && !c.IsHeldBy(replica.Node) {
 			unaware = append(unaware, replica.Node)
 		}
 	}

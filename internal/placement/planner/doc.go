@@ -56,7 +56,7 @@
 //
 // Copies cannot swamp the foreground traffic (P6). Each copy reserves a rate from five budgets, and
 // is told that rate, so the bound does not depend on timely feedback. Below that bound, a throttle
-// slows copies that are shown to delay clients. The permission to copy is a lease, so a copy that
+// slows copies that are shown to delay clients. The permission to copy expires, so a copy that
 // the planner can no longer reach ends by itself, and its reservation can be given back (grant.go).
 // A copy that makes progress may take any time, but not more than a share of a budget (share.go).
 //

@@ -11,10 +11,10 @@ import (
 // majority to remove the learner with, or its leader may be out of reach. To keep such a copy's
 // reservation for ever would stop other repairs, and to drop it would break the budgets.
 //
-// So the permission to copy is a lease, called a grant. Each AddLearner step begins or renews it,
-// and the sending node stops a copy whose grant has not been renewed in time. A reservation is
-// kept until a report shows that its copy is over, or else until the last grant must have
-// lapsed. journal/copy-grants.md has the designs that were weighed.
+// So the permission to copy expires, and is called a grant. Each AddLearner step begins or renews
+// it, and the sending node stops a copy whose grant has not been renewed in time. A reservation is
+// kept until a report shows that its copy is over, or else until the last grant must have lapsed.
+// journal/copy-grants.md has the designs that were weighed.
 
 // grantLapsesWithin is counted from when a step is planned. The step may spend 30 s on its way.
 const grantLapsesWithin = rangemap.GrantLasts + 30*time.Second

@@ -1,5 +1,5 @@
 // Package pinned keeps the routes that the coordinator has pinned for a storage node, and renews
-// their lease. Package pins says what that promises.
+// their delegation. Package pins says what that promises.
 package pinned
 
 import (
@@ -16,8 +16,8 @@ import (
 
 const (
 	// renewAfter lets two renewals in a row be lost.
-	renewAfter = pins.LeaseMillis * time.Millisecond / 4
-	// idleRenewals is how often the lease is renewed after the last question of a gateway.
+	renewAfter = pins.DelegationMillis * time.Millisecond / 4
+	// idleRenewals is how often the delegation is renewed after the last question of a gateway.
 	idleRenewals = 16
 	// maxPins is ten times the replicas of a full node. Beyond it, all are asked for again.
 	maxPins = 1 << 18
@@ -29,7 +29,7 @@ type Routes struct {
 	callDue chan struct{}
 
 	mu         sync.Mutex
-	lease      pdext.PinLease
+	delegation pdext.Delegation
 	endsMillis int64
 	pinned     map[pdext.RouteVersion]bool
 	// wanted is for the next call, and answered is closed when that has ended.
@@ -46,8 +46,8 @@ func New() *Routes {
 	}
 }
 
-// Check says of each route whether it is pinned under a lease that covers a time of the oracle. If
-// any is not, it first waits for one call to the coordinator, or until ctx ends.
+// Check says of each route whether it is pinned under a delegation that covers a time of the
+// oracle. If any is not, it first waits for one call to the coordinator, or until ctx ends.
 func (r *Routes) Check(ctx context.Context, routes []pdext.RouteVersion, millis int64) []bool {
 	isPinned := r.look(routes, millis)
 	if !slices.Contains(isPinned, false) {
@@ -71,7 +71,7 @@ func (r *Routes) look(routes []pdext.RouteVersion, millis int64) []bool {
 	return isPinned
 }
 
-// want asks for the routes that are pinned too, since the answer may bring another lease.
+// want asks for the routes that are pinned too, since the answer may bring another delegation.
 func (r *Routes) want(routes []pdext.RouteVersion) (answered <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -128,10 +128,10 @@ func (r *Routes) beginCall() (routes []pdext.RouteVersion, answered chan struct{
 func (r *Routes) take(routes []pdext.RouteVersion, granted pdext.Pins) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if granted.Lease != r.lease || len(r.pinned) > maxPins {
+	if granted.Delegation != r.delegation || len(r.pinned) > maxPins {
 		r.pinned = map[pdext.RouteVersion]bool{}
 	}
-	r.lease = granted.Lease
+	r.delegation = granted.Delegation
 	r.endsMillis = granted.EndsMillis
 	for i, route := range routes {
 		if granted.IsPinned[i] {

@@ -10,18 +10,18 @@ import (
 	"github.com/ledgerline/meridian/internal/pdext"
 )
 
-func TestAPinLastsWhileItsLeaseIsRenewed(t *testing.T) {
+func TestAPinLastsWhileItsDelegationIsRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var calls, asked int
-		var lease pdext.PinLease
+		var delegation pdext.Delegation
 		grant := func(routes []pdext.RouteVersion) (pdext.Pins, bool) {
 			mu.Lock()
 			defer mu.Unlock()
 			calls++
 			asked += len(routes)
-			isPinned := slices.Repeat([]bool{lease.Number == 0}, len(routes))
-			return pdext.Pins{Lease: lease, EndsMillis: 1000, IsPinned: isPinned}, true
+			isPinned := slices.Repeat([]bool{delegation.Number == 0}, len(routes))
+			return pdext.Pins{Delegation: delegation, EndsMillis: 1000, IsPinned: isPinned}, true
 		}
 		r := New()
 		go r.Serve(t.Context(), func() time.Duration { return time.Millisecond }, grant)
@@ -35,14 +35,14 @@ func TestAPinLastsWhileItsLeaseIsRenewed(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		if holdsAt(1001) {
-			t.Error("a pin holds beyond its lease")
+			t.Error("a pin holds beyond its delegation")
 		}
 		mu.Lock()
-		lease.Number++
+		delegation.Number++
 		mu.Unlock()
 		time.Sleep(2 * renewAfter)
 		if holdsAt(1000) {
-			t.Error("a pin holds under another lease")
+			t.Error("a pin holds under another delegation")
 		}
 		time.Sleep(time.Hour)
 		mu.Lock()
