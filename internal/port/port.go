@@ -26,8 +26,8 @@ import (
 const (
 	prefixBytes = 4
 	grpcPrefix  = "PRI "
-	// linger is how long a refused connection stays open, so that its caller can read why.
-	linger = time.Second
+	// refusalGrace is how long a refused connection stays open, so that its caller can read why.
+	refusalGrace = time.Second
 	// setupTimeout covers the handshake, the first bytes, and the wait for Accept.
 	setupTimeout = 10 * time.Second
 	// acceptPause follows a failed Accept, which usually means that no file descriptor is free.
@@ -218,7 +218,7 @@ func (p *Port) setUp(tcp *accountedConn) error {
 		tcp.SetDeadline(deadline)
 		if string(prefix) == grpcPrefix {
 			_ = p.refused.deliver(conn, deadline) // The connection is closed either way.
-			time.Sleep(linger)
+			time.Sleep(refusalGrace)
 		} else {
 			_ = rejectWith(conn, "503 Service Unavailable", err.Error()) // The log gets all of err.
 		}
@@ -237,14 +237,14 @@ const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, " +
 func reject(conn net.Conn, why string) error { return rejectWith(conn, "400 Bad Request", why) }
 
 func rejectWith(conn net.Conn, status, why string) error {
-	const lingerBytes = 64 << 10
+	const maxDrainBytes = 64 << 10
 	fmt.Fprintf(conn, "HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s\n", status, len(why)+1, why)
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		half.CloseWrite()
 	}
 	// Closing with unread bytes would reset the connection, and could take the answer with it.
-	conn.SetReadDeadline(time.Now().Add(linger))
-	io.CopyN(io.Discard, conn, lingerBytes)
+	conn.SetReadDeadline(time.Now().Add(refusalGrace))
+	io.CopyN(io.Discard, conn, maxDrainBytes)
 	return errors.New(strings.SplitN(why, ": ", 2)[0])
 }
 

@@ -21,9 +21,9 @@ import (
 const (
 	// maxSplitCount is how many regions one split may add.
 	maxSplitCount = 1 << 14
-	// linger keeps a stream open after the store's last report. Reports are processed
+	// drainTime keeps a stream open after the store's last report. Reports are processed
 	// asynchronously, so a rejection may still have to be sent.
-	linger = 100 * time.Millisecond
+	drainTime = 100 * time.Millisecond
 )
 
 // RegionHeartbeat receives a store's reports of its ranges. It sends the store commands, and the
@@ -59,7 +59,7 @@ func (p *Placement) receiveReports(
 	for first := true; ; first = false {
 		message, err := stream.Recv()
 		if err == io.EOF {
-			ahead.now(func() { time.Sleep(linger) })
+			ahead.now(func() { time.Sleep(drainTime) })
 			return nil
 		} else if err != nil {
 			return err

@@ -75,7 +75,7 @@ func (h *health) demotionDue(p *peer) time.Duration {
 }
 
 // Retire prepares the member to stop. It hands leadership over if it can, and never stands for
-// election again. The process should go on for a moment while Status.Lingering is set.
+// election again. The process should go on for a moment while Status.StaysToHelp is set.
 func (n *Node) Retire(t Time) {
 	n.advanceTime(t)
 	n.health.retiring = true
@@ -89,10 +89,10 @@ func (n *Node) Retire(t Time) {
 	n.react()
 }
 
-// lingers says whether a retiring voter of three has something left to do for the others: to be
+// staysToHelp says whether a retiring voter of three has something left to do for the others: to be
 // heard saying that it stops, or to help one of them demote the other. Any member also stays until
 // the leader has taken the timestamp lease from it.
-func (n *Node) lingers() bool {
+func (n *Node) staysToHelp() bool {
 	if n.health.retiring && n.holdsApart() && n.leaderPeer() != nil {
 		return true
 	}

@@ -169,8 +169,8 @@ type State struct {
 	// Generation rises at a recovery or a restore, and outranks every term of earlier generations.
 	Generation uint64 `json:"generation"`
 	// RegroupTerm is the term in which the members last regrouped. Processes with voter IDs from
-	// before then may linger and raise their terms, so logs are compared by RegroupTerm before they
-	// are compared by term.
+	// before then may live on and raise their terms, so logs are compared by RegroupTerm before
+	// they are compared by term.
 	RegroupTerm uint64 `json:"formed"`
 	// Participants took part in that regrouping.
 	Participants Members `json:"participants,omitempty"`

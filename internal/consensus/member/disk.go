@@ -180,7 +180,7 @@ func (d *disk) state() (leadership.DiskState, error) {
 	marker, hasMarker := d.marker.Read()
 	diskState := d.log.DiskState(marker, hasMarker)
 	if diskState != leadership.Verified {
-		// The first write makes a new file, so the stamp in the old one does not linger.
+		// The first write makes a new file, so the stamp in the old one does not remain.
 		d.log = d.log.Resumed(marker, hasMarker)
 		return diskState, nil
 	}

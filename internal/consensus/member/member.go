@@ -311,7 +311,8 @@ func (m *Member) publish(serving *quorum.ServingState, applied []uint64) {
 	}
 	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
 		v.status.DiskState != old.status.DiskState ||
-		v.status.Stopping != old.status.Stopping || v.status.Lingering != old.status.Lingering ||
+		v.status.Stopping != old.status.Stopping ||
+		v.status.StaysToHelp != old.status.StaysToHelp ||
 		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
@@ -423,7 +424,7 @@ func (m *Member) Retire(ctx context.Context) {
 			}
 		}
 		handedOver := s.Leader != "" && s.Leader != s.Name
-		return s.Stopping && !s.Lingering && (handedOver || up < 2)
+		return s.Stopping && !s.StaysToHelp && (handedOver || up < 2)
 	})
 }
 

@@ -123,13 +123,13 @@ func TestEitherOfTwoVotersMayRebootAndBothMayOnceTheThirdIsBack(t *testing.T) {
 	})
 }
 
-// stop is SIGTERM: the member retires, and lingers for at most 2 s. It returns how long that took.
+// stop is SIGTERM: the member retires, and stays for at most 2 s. It returns how long that took.
 func (s scene) stop(m *Member) time.Duration {
 	began := s.Now()
 	m.Do(func(n *leadership.Node, now leadership.Time) { n.Retire(now) })
 	s.RunUntil(2*time.Second, func() bool {
 		status := m.Status()
-		return !status.Lingering && status.Leader != "" && status.Leader != status.Name
+		return !status.StaysToHelp && status.Leader != "" && status.Leader != status.Name
 	})
 	m.Crash()
 	return s.Now() - began
@@ -158,7 +158,7 @@ func TestAMemberThatHasStoppedCleanlyKeepsItsVoteForFiveMinutes(t *testing.T) {
 	play(t, 3, func(s scene) {
 		a, b, c := s.three()
 		if took := s.stop(c); took > 10*time.Millisecond {
-			t.Fatalf("it has lingered for %v in a healthy group", took)
+			t.Fatalf("it has stayed for %v in a healthy group", took)
 		}
 		s.Run(15 * time.Second)
 		a.Kill()
