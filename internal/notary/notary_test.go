@@ -65,7 +65,7 @@ func (b *branch) sync() {
 	b.Synced()
 }
 
-func (b *branch) promise(content uint64) Ticket {
+func (b *branch) promise(content uint64) Milestone {
 	b.Promise(content)
 	b.sync()
 	return b.AfterPromises()
@@ -111,21 +111,21 @@ func (b *branch) rebooted() *branch {
 
 func TestAPromisePassesOnceAMajorityHasSyncedIt(t *testing.T) {
 	b := newBranch(five)
-	ticket := b.promise(1)
+	milestone := b.promise(1)
 	probe := b.Probe(true)
 	for _, id := range five {
 		answer, _ := b.at(id).Take(owner, probe)
 		b.hear(id, answer)
 	}
-	if b.Passed(ticket) {
+	if b.Passed(milestone) {
 		t.Fatal("it passed before any notary had synced it")
 	}
 	b.ask(1, 2)
-	if b.Passed(ticket) {
+	if b.Passed(milestone) {
 		t.Fatal("it passed with a minority")
 	}
 	b.ask(3)
-	if !b.Passed(ticket) {
+	if !b.Passed(milestone) {
 		t.Fatal("it did not pass with a majority")
 	}
 }
@@ -136,14 +136,14 @@ func TestASecondBranchIsRefusedHoweverFarItWrites(t *testing.T) {
 		second := first.restored()
 		first.promise(1)
 		first.ask(1, 2, 3)
-		var ticket Ticket
+		var milestone Milestone
 		for range writes {
-			ticket = second.promise(2)
+			milestone = second.promise(2)
 		}
 		second.ask(3, 4, 5)
 		second.sync()
 		second.ask(3, 4, 5)
-		if second.Passed(ticket) || !second.exposed {
+		if second.Passed(milestone) || !second.exposed {
 			t.Fatalf("after %d writes, the second branch was not refused", writes)
 		}
 	}
@@ -155,9 +155,9 @@ func TestAReadNeedsALaterProbe(t *testing.T) {
 	second.ask(five...)
 	first.promise(1)
 	first.ask(1, 2, 3)
-	ticket := second.AfterNow()
+	milestone := second.AfterNow()
 	second.ask(3, 4, 5)
-	if second.Passed(ticket) {
+	if second.Passed(milestone) {
 		t.Fatal("a stale branch may answer a read")
 	}
 }
@@ -172,9 +172,9 @@ func TestALetterForAnotherBranchPassesNoRead(t *testing.T) {
 	letter.Era = first.at(3).era
 	first.promise(1)
 	first.ask(1, 2, 3)
-	ticket := second.AfterNow()
+	milestone := second.AfterNow()
 	second.ask(4, 5)
-	if err := second.HearLetter(3, letter); err != nil || second.Passed(ticket) {
+	if err := second.HearLetter(3, letter); err != nil || second.Passed(milestone) {
 		t.Fatalf("a stale branch may answer a read (%v)", err)
 	}
 }
@@ -191,10 +191,10 @@ func TestALateAnswerToAnotherBranchPassesNoRead(t *testing.T) {
 		if !first.Passed(written) {
 			t.Fatal("the first branch has not gone on")
 		}
-		ticket := second.AfterNow()
+		milestone := second.AfterNow()
 		second.ask(1)
 		second.hear(slow, late)
-		if second.Passed(ticket) {
+		if second.Passed(milestone) {
 			t.Errorf("a stale branch may answer a read, on the late word of notary %d", slow)
 		}
 	}
@@ -202,18 +202,18 @@ func TestALateAnswerToAnotherBranchPassesNoRead(t *testing.T) {
 
 func TestOnlyTheLatestProbesAreRemembered(t *testing.T) {
 	b := newBranch(seats.Seats{1})
-	ticket := b.AfterNow()
+	milestone := b.AfterNow()
 	forgotten, _ := b.at(1).Take(owner, b.Probe(true))
 	oldest, _ := b.at(1).Take(owner, b.Probe(true))
 	for range maxAsked - 1 {
 		b.Probe(true)
 	}
 	b.hear(1, forgotten)
-	if b.Passed(ticket) {
+	if b.Passed(milestone) {
 		t.Error("the probes that are remembered have no bound")
 	}
 	b.hear(1, oldest)
-	if !b.Passed(ticket) {
+	if !b.Passed(milestone) {
 		t.Error("a slow answer does not count")
 	}
 }
@@ -236,14 +236,14 @@ func TestAPromiseWithoutAMarkGetsOneAfterACrash(t *testing.T) {
 		b.promise(1)
 	}
 	b = b.restored()
-	ticket := b.AfterPromises()
+	milestone := b.AfterPromises()
 	b.ask(five...)
-	if b.Passed(ticket) || !b.WantsSync() {
+	if b.Passed(milestone) || !b.WantsSync() {
 		t.Fatal("the last promise passed with no mark of its own")
 	}
 	b.sync()
 	b.ask(five...)
-	if !b.Passed(ticket) {
+	if !b.Passed(milestone) {
 		t.Fatal("it never passed")
 	}
 }
@@ -271,7 +271,7 @@ func TestWhomAnUnverifiedStartNeeds(t *testing.T) {
 		b = b.rebooted()
 		b.NoteGone(c.gone.Has)
 		b.ask(c.reached...)
-		if b.IsVerified() != c.isVerified || b.Passed(Ticket{}) != c.isVerified {
+		if b.IsVerified() != c.isVerified || b.Passed(Milestone{}) != c.isVerified {
 			t.Errorf("%s: the disk is verified: %t", name, b.IsVerified())
 		}
 		if b.restored().IsVerified() {
@@ -299,12 +299,12 @@ func TestAnOldNotaryDoesNotReviveTheOriginalOfAClone(t *testing.T) {
 	clone.ask(1, 2, 3)
 	heartbeat := original.AfterNow()
 	original.putBack(3)
-	ticket := original.promise(2)
+	milestone := original.promise(2)
 	for range 3 {
 		original.ask(3, 4, 5)
 		original.Trust(heartbeat, 1)
 	}
-	if original.Passed(ticket) {
+	if original.Passed(milestone) {
 		t.Fatal("both branches were countersigned")
 	}
 }
@@ -312,11 +312,11 @@ func TestAnOldNotaryDoesNotReviveTheOriginalOfAClone(t *testing.T) {
 func TestARebootedNotaryCountsAgainAfterAHeartbeat(t *testing.T) {
 	b := newBranch(five)
 	b.at(3).era++
-	ticket := b.promise(1)
+	milestone := b.promise(1)
 	b.ask(3, 4, 5)
 	b.ask(3, 4, 5)
 	b.Trust(b.AfterNow(), 1)
-	if !b.Passed(ticket) {
+	if !b.Passed(milestone) {
 		t.Fatal("the node cannot go on beside two dead notaries")
 	}
 }
@@ -331,16 +331,16 @@ func TestAChangeOfSeatsNeedsBothMajorities(t *testing.T) {
 		for _, order := range [][2]seats.Seats{{old, next}, {next, old}} {
 			b := newBranch(old)
 			b.Adopt(a)
-			ticket := b.promise(1)
+			milestone := b.promise(1)
 			b.ask(order[0]...)
-			if b.Passed(ticket) || b.Consent().ByBoth {
+			if b.Passed(milestone) || b.Consent().ByBoth {
 				t.Errorf("%s: a promise passed with only %v", name, order[0])
 			}
 			if consents := b.Consent().Version != 0; consents != slices.Equal(order[0], a.Next) {
 				t.Errorf("%s: with only %v, it consents: %t", name, order[0], consents)
 			}
 			b.ask(order[1]...)
-			if !b.Passed(ticket) || b.Consent().ByBoth != a.IsChanging() {
+			if !b.Passed(milestone) || b.Consent().ByBoth != a.IsChanging() {
 				t.Errorf("%s: the change does not end", name)
 			}
 		}
@@ -355,7 +355,7 @@ func TestDeadNotariesAreReplacedAlthoughNoMarkHasRoom(t *testing.T) {
 		b.promise(1)
 	}
 	b.Adopt(seats.Assignment{Version: 2, Seats: old, Next: next})
-	ticket := b.promise(1)
+	milestone := b.promise(1)
 	b.ask(next...)
 	if b.Consent() != (seats.Consent{Version: 2}) {
 		t.Fatalf("its consent is %+v", b.Consent())
@@ -363,7 +363,7 @@ func TestDeadNotariesAreReplacedAlthoughNoMarkHasRoom(t *testing.T) {
 	b.Adopt(seats.Assignment{Version: 3, Seats: next})
 	b.sync()
 	b.ask(next...)
-	if !b.Passed(ticket) {
+	if !b.Passed(milestone) {
 		t.Fatal("it does not go on with the next seats")
 	}
 }
@@ -376,10 +376,10 @@ func TestOnlyAVerifiedNodeGoesOnWithoutItsFormerSeats(t *testing.T) {
 			b = b.rebooted()
 		}
 		b.Adopt(seats.Assignment{Version: 2, Seats: next})
-		ticket := b.promise(1)
+		milestone := b.promise(1)
 		b.ask(next...)
 		b.GiveUpFormer()
-		if b.Passed(ticket) != isVerified {
+		if b.Passed(milestone) != isVerified {
 			t.Errorf("verified: %t, and it goes on: %t", isVerified, !isVerified)
 		}
 	}
@@ -402,10 +402,10 @@ func TestAnInventedMarkProvesNothingAndIsReplaced(t *testing.T) {
 	b := newBranch(seats.Seats{seats.Log, 1, 2})
 	invented := Probe{Window: Window{1 << 40, []Mark{{Serial: 1<<40 + 1}}}}
 	b.at(seats.Log).Take(owner, invented)
-	ticket := b.promise(1)
+	milestone := b.promise(1)
 	b.ask(seats.Log, 1)
 	b.ask(seats.Log, 1)
-	if b.exposed || !b.Passed(ticket) {
+	if b.exposed || !b.Passed(milestone) {
 		t.Fatalf("an invented mark has stopped the node; it is exposed: %t", b.exposed)
 	}
 }
@@ -492,7 +492,7 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			Says: "the second branch was not refused",
 		},
 		"TestAReadNeeds": {
-			File: "round.go", Old: "Ticket{probe: r.last + 1}", New: "Ticket{probe: r.last}",
+			File: "round.go", Old: "Milestone{probe: r.last + 1}", New: "Milestone{probe: r.last}",
 			Says: "a stale branch may answer",
 		},
 		"TestALetterForAnother": {

@@ -10,9 +10,9 @@ import (
 	"github.com/ledgerline/meridian/internal/seats"
 )
 
-// Ticket is a condition that the notaries' answers fulfil sooner or later. Once the disk is
+// Milestone is a condition that the notaries' answers fulfil sooner or later. Once the disk is
 // verified, its zero value has passed.
-type Ticket struct {
+type Milestone struct {
 	// mark is the serial that must be countersigned, and probe the round from which a majority
 	// must have accepted one.
 	mark, probe uint64
@@ -123,8 +123,8 @@ func (r *Rounds) NoteGone(isGone func(notary uint64) bool) {
 	r.count()
 }
 
-// Awaited returns the storage nodes that have yet to do their part for a ticket, and still can.
-func (r *Rounds) Awaited(t Ticket) []uint64 {
+// Awaited returns the storage nodes that have yet to do their part for a milestone, and still can.
+func (r *Rounds) Awaited(t Milestone) []uint64 {
 	return slices.DeleteFunc(slices.Clone(r.notaries.Nodes()), func(node uint64) bool {
 		return r.isGone(node) || r.HasPassedAt(node, t)
 	})
@@ -177,32 +177,32 @@ func (r *Rounds) Probe(isUrgent bool) Probe {
 }
 
 // AfterPromises passes once every promise so far is countersigned.
-func (r *Rounds) AfterPromises() Ticket {
-	return Ticket{mark: r.chain.lastSerial() + bit(r.chain.IsOwed)}
+func (r *Rounds) AfterPromises() Milestone {
+	return Milestone{mark: r.chain.lastSerial() + bit(r.chain.IsOwed)}
 }
 
 // AfterNow passes once a majority has accepted a probe that has yet to be made.
-func (r *Rounds) AfterNow() Ticket { return Ticket{probe: r.last + 1} }
+func (r *Rounds) AfterNow() Milestone { return Milestone{probe: r.last + 1} }
 
-// Passed says whether a ticket has passed. It then stays so.
-func (r *Rounds) Passed(t Ticket) bool {
+// Passed says whether a milestone has passed. It then stays so.
+func (r *Rounds) Passed(t Milestone) bool {
 	return r.IsVerified() && r.chain.Countersigned >= t.mark && r.accepted >= t.probe
 }
 
-// Vouched is Passed for a ticket from AfterNow, without the notaries that may miss a ban.
-func (r *Rounds) Vouched(t Ticket) bool { return r.Passed(t) && r.vouched >= t.probe }
+// Vouched is Passed for a milestone from AfterNow, without the notaries that may miss a ban.
+func (r *Rounds) Vouched(t Milestone) bool { return r.Passed(t) && r.vouched >= t.probe }
 
 // Latest passes once the last probe, and every mark on the disk, has been answered in full.
-func (r *Rounds) Latest() Ticket { return Ticket{mark: r.synced, probe: r.last} }
+func (r *Rounds) Latest() Milestone { return Milestone{mark: r.synced, probe: r.last} }
 
-// HasPassedAt says whether one notary has done its part for a ticket.
-func (r *Rounds) HasPassedAt(notary uint64, t Ticket) bool {
+// HasPassedAt says whether one notary has done its part for a milestone.
+func (r *Rounds) HasPassedAt(notary uint64, t Milestone) bool {
 	p := r.heard[notary]
 	return p.accepted >= t.probe && (p.synced >= t.mark || r.chain.Countersigned >= t.mark)
 }
 
-// NodesSuffice says whether a ticket would have passed without the coordinator's log.
-func (r *Rounds) NodesSuffice(t Ticket) bool {
+// NodesSuffice says whether a milestone would have passed without the coordinator's log.
+func (r *Rounds) NodesSuffice(t Milestone) bool {
 	agrees := func(notary uint64) bool {
 		return notary != seats.Log && r.HasPassedAt(notary, t) && !r.isInDoubt(notary)
 	}
@@ -281,11 +281,11 @@ func (r *Rounds) take(from uint64, a Answer, isPresent bool) error {
 	return nil
 }
 
-// Trust takes a ticket from AfterNow, after which the coordinator of this generation has said that
-// the process is still the node's latest. No clone had been started, so a notary whose new era
+// Trust takes a milestone from AfterNow, after which the coordinator of this generation has said
+// that the process is still the node's latest. No clone had been started, so a notary whose new era
 // was known by then cannot have forgotten one. The generation is the era of the log, which a
 // healthy node never asks.
-func (r *Rounds) Trust(t Ticket, generation uint64) {
+func (r *Rounds) Trust(t Milestone, generation uint64) {
 	if !r.IsVerified() || t.probe <= r.doubtedFrom+1 {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyOneReadSkipsTheTurnstile(t *testing.T) {
 	outbox, caller, _ := stuffedOutbox(t)
-	outbox.conn.turnstiles.reads = new(workgate.Turnstile) // It has no tickets, so nobody passes.
+	outbox.conn.turnstiles.reads = new(workgate.Turnstile) // It has no tokens, so nobody passes.
 	outbox.SkipNextTurnstile()
 	_, _ = io.WriteString(caller, "12")
 	if _, err := outbox.conn.Read(make([]byte, 1)); err != nil {

@@ -37,7 +37,7 @@ type sentHeartbeat struct {
 	toldBefore uint64
 	// after, at and atMillis are when it left, by the notaries' rounds, by the node's clock and by
 	// the oracle's.
-	after    notary.Ticket
+	after    notary.Milestone
 	at       time.Duration
 	atMillis int64
 }

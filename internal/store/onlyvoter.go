@@ -18,7 +18,7 @@ import (
 type ownCommit struct {
 	from uint64
 	// until is nil while their turn has yet to be committed.
-	until *notary.Ticket
+	until *notary.Milestone
 }
 
 func (r *replica) isOnlyVoter() bool {

@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	// A round is halved after one that has taken over longRound, and otherwise grows by minTickets
+	// A round is halved after one that has taken over longRound, and otherwise grows by minTokens
 	// (AIMD). During a garbage collection, a goroutine that passes costs ten times what it usually
-	// does. maxTickets is below the 61 goroutines after which a busy processor takes one from the
+	// does. maxTokens is below the 61 goroutines after which a busy processor takes one from the
 	// global queue.
-	minTickets = 4
-	maxTickets = 32
-	longRound  = time.Millisecond
+	minTokens = 4
+	maxTokens = 32
+	longRound = time.Millisecond
 )
 
 // Turnstile lets a round of goroutines pass for each trip that another makes through Go's
@@ -20,9 +20,9 @@ const (
 // as Raft would wait. So a turnstile needs no estimate of costs. It is safe for concurrent use, and
 // a nil one is open.
 type Turnstile struct {
-	// tickets has the rest of the present round. Its last ticket is true.
-	tickets chan bool
-	// These are the size and the start of that round. They belong to whoever has its last ticket.
+	// tokens has the rest of the present round. Its last token is true.
+	tokens chan bool
+	// These are the size and the start of that round. They belong to whoever has its last token.
 	size    int
 	beganAt time.Time
 	garbage *[64]byte
@@ -32,22 +32,22 @@ type Turnstile struct {
 
 // NewTurnstile returns a turnstile at which nobody waits.
 func NewTurnstile() *Turnstile {
-	t := &Turnstile{tickets: make(chan bool, maxTickets)}
+	t := &Turnstile{tokens: make(chan bool, maxTokens)}
 	t.beginRound()
 	return t
 }
 
 func (t *Turnstile) beginRound() {
 	if time.Since(t.beganAt) > longRound {
-		t.size = max(t.size/2, minTickets)
+		t.size = max(t.size/2, minTokens)
 	} else {
-		t.size = min(t.size+minTickets, maxTickets)
+		t.size = min(t.size+minTokens, maxTokens)
 	}
 	t.beganAt = time.Now()
 	for range t.size - 1 {
-		t.tickets <- false
+		t.tokens <- false
 	}
-	t.tickets <- true
+	t.tokens <- true
 }
 
 // Pass is for a goroutine that may have been woken together with thousands of others. It waits only
@@ -56,7 +56,7 @@ func (t *Turnstile) Pass() {
 	if t == nil {
 		return
 	}
-	isLast := <-t.tickets
+	isLast := <-t.tokens
 	if isLast {
 		go t.endRound()
 	}

@@ -36,13 +36,13 @@ const (
 
 // logSeat is guarded by notaries.mu.
 type logSeat struct {
-	// due says that there is a new probe. ticket passes once that has been answered in full.
-	due    chan struct{}
-	probe  notary.Probe
-	ticket notary.Ticket
-	// timed is zero, or a ticket from timedAt that the storage nodes alone have yet to pass. They
-	// took lastTook for the one before.
-	timed             notary.Ticket
+	// due says that there is a new probe. milestone passes once that has been answered in full.
+	due       chan struct{}
+	probe     notary.Probe
+	milestone notary.Milestone
+	// timed is zero, or a milestone from timedAt that the storage nodes alone have yet to pass.
+	// They took lastTook for the one before.
+	timed             notary.Milestone
 	timedAt, lastTook time.Duration
 	// generation is the one that granted this incarnation.
 	generation uint64
@@ -60,19 +60,19 @@ func newLogSeat(generation uint64) logSeat {
 	}
 }
 
-func (l *logSeat) offer(probe notary.Probe, ticket notary.Ticket, now time.Duration) {
+func (l *logSeat) offer(probe notary.Probe, milestone notary.Milestone, now time.Duration) {
 	l.probe = probe
-	l.ticket = ticket
-	if l.timed == (notary.Ticket{}) {
-		l.timed = ticket
+	l.milestone = milestone
+	if l.timed == (notary.Milestone{}) {
+		l.timed = milestone
 		l.timedAt = now
 	}
 	signal(l.due)
 }
 
 func (l *logSeat) timeNodes(rounds *notary.Rounds, now func() time.Duration) {
-	if l.timed != (notary.Ticket{}) && rounds.NodesSuffice(l.timed) {
-		l.timed = notary.Ticket{}
+	if l.timed != (notary.Milestone{}) && rounds.NodesSuffice(l.timed) {
+		l.timed = notary.Milestone{}
 		l.lastTook = now() - l.timedAt
 		l.isForwarded = false
 	}
@@ -84,7 +84,7 @@ func (s *Notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := &s.log
-	isAnswered := s.Rounds.Passed(l.ticket) || s.Rounds.HasPassedAt(seats.Log, l.ticket)
+	isAnswered := s.Rounds.Passed(l.milestone) || s.Rounds.HasPassedAt(seats.Log, l.milestone)
 	if isAnswered || !s.Rounds.Notaries().Has(seats.Log) {
 		return nil, 0
 	}

@@ -74,15 +74,15 @@ type Notaries struct {
 	heldBytes          int
 	// changed is closed at the next answer or stall. It is nil while nobody waits.
 	changed chan struct{}
-	// watched is the ticket by which a stall is noticed, and watchedAt is when it was taken.
-	watched   notary.Ticket
+	// watched is the milestone by which a stall is noticed, and watchedAt is when it was taken.
+	watched   notary.Milestone
 	watchedAt int64
 	log       logSeat
 	letters   letters
 }
 
 type heldMessage struct {
-	until notary.Ticket
+	until notary.Milestone
 	to    uint64
 	data  []byte
 }
@@ -145,7 +145,7 @@ func (s *Notaries) SetLoopWaits(waits bool) { s.LoopWaits.Store(waits) }
 
 // Inspect is for tests. It takes no lock, since the simulator may have paused the holder. watched
 // is zero until the first round.
-func (s *Notaries) Inspect() (_ *notary.Rounds, watched notary.Ticket) {
+func (s *Notaries) Inspect() (_ *notary.Rounds, watched notary.Milestone) {
 	return s.Rounds, s.watched
 }
 
@@ -181,15 +181,15 @@ func (s *Notaries) Assignment() seats.Assignment {
 	return s.Rounds.Assignment()
 }
 
-// BeforeHeartbeat returns the consent for it to carry, and the ticket for AfterHeartbeat.
-func (s *Notaries) BeforeHeartbeat() (seats.Consent, notary.Ticket) {
+// BeforeHeartbeat returns the consent for it to carry, and the milestone for AfterHeartbeat.
+func (s *Notaries) BeforeHeartbeat() (seats.Consent, notary.Milestone) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Rounds.Consent(), s.Rounds.AfterNow()
 }
 
 // AfterHeartbeat is for one that was accepted, which shows that no later process had been started.
-func (s *Notaries) AfterHeartbeat(sent notary.Ticket, generation uint64) {
+func (s *Notaries) AfterHeartbeat(sent notary.Milestone, generation uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Rounds.Trust(sent, generation)
@@ -249,11 +249,11 @@ func (s *Notaries) NoteSynced() {
 	s.receipts = nil
 }
 
-// Ask is for the loop. Its ticket passes once a majority has accepted a probe of this turn or a
+// Ask is for the loop. Its milestone passes once a majority has accepted a probe of this turn or a
 // later one. So no other branch of this node had gone on, and a majority had not banned it.
-func (s *Notaries) Ask() notary.Ticket {
+func (s *Notaries) Ask() notary.Milestone {
 	if !s.IsActive() {
-		return notary.Ticket{}
+		return notary.Milestone{}
 	}
 	s.isAsked = true
 	s.mu.Lock()
@@ -268,40 +268,40 @@ func (s *Notaries) RoundAfterNow() bancheck.Round {
 		return nil
 	}
 	s.mu.Lock()
-	ticket := s.Rounds.AfterNow()
+	milestone := s.Rounds.AfterNow()
 	s.mu.Unlock()
 	return func() (bancheck.Verdict, <-chan struct{}) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.Rounds.Vouched(ticket) {
+		if s.Rounds.Vouched(milestone) {
 			return bancheck.Vouched, nil
 		}
 		if s.changed == nil {
 			s.changed = make(chan struct{})
 		}
-		if s.Rounds.Passed(ticket) {
+		if s.Rounds.Passed(milestone) {
 			return bancheck.Answered, s.changed
 		}
 		return bancheck.Unanswered, s.changed
 	}
 }
 
-// AfterPromises returns a ticket that passes once all committed turns are countersigned.
-func (s *Notaries) AfterPromises() notary.Ticket {
+// AfterPromises returns a milestone that passes once all committed turns are countersigned.
+func (s *Notaries) AfterPromises() notary.Milestone {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Rounds.AfterPromises()
 }
 
-// Passed says whether enough notaries have answered for a ticket.
-func (s *Notaries) Passed(t notary.Ticket) bool {
+// Passed says whether enough notaries have answered for a milestone.
+func (s *Notaries) Passed(t notary.Milestone) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.Rounds.Passed(t)
 }
 
-// Await returns nil once a ticket has passed, and gives up when the node stalls.
-func (s *Notaries) Await(ctx context.Context, t notary.Ticket) error {
+// Await returns nil once a milestone has passed, and gives up when the node stalls.
+func (s *Notaries) Await(ctx context.Context, t notary.Milestone) error {
 	for {
 		s.mu.Lock()
 		hasPassed := s.Rounds.Passed(t)
@@ -369,7 +369,7 @@ func (s *Notaries) SendAfterRound(to uint64, m wire.Message) {
 	s.hold(&s.present, s.Ask(), wire.Envelope{To: to, Message: m})
 }
 
-func (s *Notaries) hold(queue *[]heldMessage, until notary.Ticket, e wire.Envelope) {
+func (s *Notaries) hold(queue *[]heldMessage, until notary.Milestone, e wire.Envelope) {
 	e.Message.IsCountersigned = s.IsActive()
 	data := e.Message.Encode()
 	s.mu.Lock()
@@ -476,7 +476,7 @@ func (s *Notaries) Tick(now int64) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isFirst := s.watched == notary.Ticket{}
+	isFirst := s.watched == notary.Milestone{}
 	if !isFirst && now-s.watchedAt >= muteTicks {
 		s.Rounds.GiveUpFormer()
 		s.release()
