@@ -58,7 +58,7 @@ It reported no race in `store`, `placement`, or the packages split from them. It
 | test | under the detector |
 |---|---|
 | `TestRangesThatWaitTheirTurnAfterAPowerCutNeedNoNewEntry` | Failed. It also fails at c0d3ce96, in two runs of three. |
-| `TestCrashInALargeTurnDoesNotLeaveAReplicaTwoChangesBehind` | Failed. It was not tried at c0d3ce96. |
+| `TestCrashInALargeIterationDoesNotLeaveAReplicaTwoChangesBehind` | Failed. It was not tried at c0d3ce96. |
 | `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` | Did not end within 270 s. |
 
 ## What went wrong, and what was found

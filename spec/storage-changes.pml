@@ -17,9 +17,9 @@
 #define logsWhere(comparison) ((storedOnDisk[0] comparison) | (storedOnDisk[1] comparison) << 1 | \
 	(storedOnDisk[2] comparison) << 2 | (storedOnDisk[3] comparison) << 3)
 
-/* These count changes. A turn is open from its first event until its messages are sent. */
+/* These count changes. An iteration is open from its first event until its messages are sent. */
 byte stored[4], applied[4], storedOnDisk[4], appliedOnDisk[4];
-bool inTurn[4];
+bool inIteration[4];
 hidden byte oneLeader;
 
 inline commitBatch(p) {
@@ -42,24 +42,24 @@ active proctype crashScene() {
 			applied[p] = stored[p];
 #endif
 			stored[p]++;
-			inTurn[p] = true
-		:: applied[p] < stored[p] && applied[p] < applied[0] -> applied[p]++; inTurn[p] = true
-		:: /* A turn ends. By then the earlier of two changes has always been applied. */
-			inTurn[p] ->
+			inIteration[p] = true
+		:: applied[p] < stored[p] && applied[p] < applied[0] -> applied[p]++; inIteration[p] = true
+		:: /* An iteration ends. By then the earlier of two changes has always been applied. */
+			inIteration[p] ->
 			applied[p] = (applied[p] + 1 < stored[p] -> stored[p] - 1 : applied[p]);
 			commitBatch(p);
-			inTurn[p] = false
-		:: inTurn[p] -> printf("node %d commits its batch early\n", p); commitBatch(p)
-		:: inTurn[p] ->
+			inIteration[p] = false
+		:: inIteration[p] -> printf("node %d commits its batch early\n", p); commitBatch(p)
+		:: inIteration[p] ->
 			stored[p] = storedOnDisk[p];
 			applied[p] = appliedOnDisk[p];
 			printf("node %d crashes, with %d stored and %d applied\n", p, stored[p], applied[p]);
 #ifndef NO_OVERDUE_CHANGE
 			applied[p] = (applied[p] + 1 < stored[p] -> stored[p] - 1 : applied[p]);
 #endif
-			inTurn[p] = false
+			inIteration[p] = false
 		:: /* A set of nodes elects p. The others must not be a quorum for node 0. */
-			!inTurn[p] ->
+			!inIteration[p] ->
 			select (set : 0 .. 15);
 			oneLeader = !(has(set, p) && (set & ~logsWhere(<= stored[p])) == 0 &&
 				isQuorum(set, applied[p]) && !has(set, 0) && isQuorum(15 & ~set, applied[0]));

@@ -20,10 +20,10 @@
 // mark which it holds. It then syncs the new mark, and answers. A mark that a majority has synced
 // is countersigned.
 //
-// No message about a range leaves the node until the mark of its turn is countersigned. An answer
-// that speaks of the present, as one to a read does, waits until a majority has accepted a probe
-// that was sent after the question arrived. Such a probe needs no sync. Its number is a nonce,
-// since two branches with one memory would count alike, and take each other's late answers.
+// No message about a range leaves the node until the mark of its iteration is countersigned. An
+// answer that speaks of the present, as one to a read does, waits until a majority has accepted a
+// probe that was sent after the question arrived. Such a probe needs no sync. Its number is a
+// nonce, since two branches with one memory would count alike, and take each other's late answers.
 //
 // # Why the rule is safe
 //

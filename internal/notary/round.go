@@ -18,8 +18,9 @@ type Milestone struct {
 	mark, probe uint64
 }
 
-// Rounds is a node's side. In each turn that makes a promise, the caller uses Promise, stores what
-// Stage returns in the same write, and calls Synced. It then sends a Probe to all the notaries.
+// Rounds is a node's side. In each iteration that makes a promise, the caller uses Promise, stores
+// what Stage returns in the same write, and calls Synced. It then sends a Probe to all the
+// notaries.
 type Rounds struct {
 	secret   incarnation.Secret
 	standing Standing
@@ -144,7 +145,7 @@ func (r *Rounds) mayMark() bool {
 	return r.chain.IsOwed && r.IsVerified() && len(r.chain.Pending) < maxPending
 }
 
-// WantsSync says that Stage has something new to store, even if the turn makes no promise.
+// WantsSync says that Stage has something new to store, even if the iteration makes no promise.
 func (r *Rounds) WantsSync() bool { return r.mayMark() || r.isUnsaved }
 
 // Stage returns what to store in the synced write that is about to be made, and whether that has a

@@ -11,8 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
-// A page is what one transaction copies, so these bound the command's memory and a node's turn. A
-// page passes maxPageBytes only if it has a single key.
+// A page is what one transaction copies, so these bound the command's memory and an iteration of a
+// node's loop. A page passes maxPageBytes only if it has a single key.
 const (
 	maxPageKeys  = 2048
 	maxPageBytes = 4 << 20

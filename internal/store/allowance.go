@@ -95,7 +95,7 @@ func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
 		if err != nil || p.Change == nil || len(p.Change.Pieces) == 0 {
 			continue
 		}
-		n.advance(r) // The log must have the entries of this turn's earlier messages.
+		n.advance(r) // The log must have the entries of this iteration's earlier messages.
 		if r.group != g || !isInLog(m.GetIndex(), m.GetLogTerm()) {
 			m.Entries = m.Entries[:i]
 			return

@@ -15,7 +15,8 @@ import (
 // for election. That can hold no range up: without a leader it gets no more entries, and it could
 // not have served before it had applied those that it has.
 
-// tellUnapplied completes the followers' Raft messages, once the turn has applied all that it will.
+// tellUnapplied completes the followers' Raft messages, once the iteration has applied all that it
+// will.
 func (n *node) tellUnapplied() {
 	if len(n.deferrals.queue) == 0 {
 		return

@@ -103,7 +103,7 @@ func TestANodesReturnDoesNotFillTheOtherNodesMemory(t *testing.T) {
 	loaded := 0
 	for _, h := range healthy {
 		// This is what checkNodes and the next ticks do when a node is heard again. All of it is in
-		// one turn, as if that node were slow to take the entries.
+		// one iteration, as if that node were slow to take the entries.
 		h.inspect(func(n *node) {
 			delete(n.peers.silent, 3)
 			for _, r := range n.replicas {

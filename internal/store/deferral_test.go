@@ -23,7 +23,7 @@ func proposeSlow(n *node, r *replica, applied func()) {
 }
 
 // A range of one replica commits at once, so the burst is committed together.
-func TestCostlyEntriesAreSpreadOverTurns(t *testing.T) {
+func TestCostlyEntriesAreSpreadOverIterations(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -34,16 +34,16 @@ func TestCostlyEntriesAreSpreadOverTurns(t *testing.T) {
 	c.write(testKey(0), "", "a")
 	c.write(testKey(1), "", "a")
 	var order []int
-	var inTurn, mostInTurn int
+	var inIteration, mostInIteration int
 	c.asLeader(func(n *node, _ *replica) {
 		for i := range 2 {
 			r := n.replicaAt(testKey(i))
 			for range burst {
 				proposeSlow(n, r, func() {
 					order = append(order, i)
-					inTurn++
-					mostInTurn = max(mostInTurn, inTurn)
-					n.afterCommit(func() { inTurn = 0 })
+					inIteration++
+					mostInIteration = max(mostInIteration, inIteration)
+					n.afterCommit(func() { inIteration = 0 })
 				})
 			}
 			n.advance(r)
@@ -53,8 +53,8 @@ func TestCostlyEntriesAreSpreadOverTurns(t *testing.T) {
 		c.hosts[0].inspect(func(*node) { done = len(order) == 2*burst })
 		return done
 	})
-	if mostInTurn > 2 {
-		t.Errorf("one turn applied %d entries of a whole slice each", mostInTurn)
+	if mostInIteration > 2 {
+		t.Errorf("one iteration applied %d entries of a whole slice each", mostInIteration)
 	}
 	if slices.Index(order, 1) > 2 {
 		t.Errorf("one range waited for the other's burst: %v", order)

@@ -242,8 +242,8 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 	c.expect(key, "a")
 }
 
-// killAfter runs an event in a turn of its own, and starts the node again with only what was synced
-// by then. The machine is not rebooted, so the new start continues the old one.
+// killAfter runs an event in an iteration of its own, and starts the node again with only what was
+// synced by then. The machine is not rebooted, so the new start continues the old one.
 func (h *host) killAfter(event func(*node)) {
 	h.inspect(func(n *node) {
 		n.now += diskProbeTicks - n.now%diskProbeTicks // It puts off the periodic sync.

@@ -60,9 +60,9 @@
 // proof. This package applies those in four places:
 //
 //   - node.commit gives every synced batch that holds a promise a mark, in that same batch.
-//   - node.endTurn passes the turn's messages to package countersign, which holds them until a
-//     majority of the notaries has synced that mark. So does the verdict on a copy (install.go),
-//     and the commit of a range's only voter (onlyvoter.go).
+//   - node.endIteration passes the iteration's messages to package countersign, which holds them
+//     until a majority of the notaries has synced that mark. So does the verdict on a copy
+//     (install.go), and the commit of a range's only voter (onlyvoter.go).
 //   - A read waits for a fresh round at its leader (read.go), and each follower makes one before it
 //     answers the quorum check (receive.go).
 //   - node.mustAbstain keeps a node out of all its ranges while its notaries have yet to accept an
@@ -113,10 +113,11 @@
 // memory, or keeping its loop from others (docs/threat-model.md). For any identity:
 //
 //   - Its requests and messages may have 16 MiB waiting for the loop, of 256 MiB for all. They get
-//     10 ms of each turn, or up to 100 ms while it is behind and turns are long (package lanes).
-//   - Committed entries get 50 ms of each turn while they are new, and ranges with older ones share
-//     50 ms more (deferral.go). A replica with 16 MiB waiting takes no further writes. This time is
-//     shared among ranges, so an identity that writes to many has many shares.
+//     10 ms of each iteration, or up to 100 ms while it is behind and iterations are long (package
+//     lanes).
+//   - Committed entries get 50 ms of each iteration while they are new, and ranges with older ones
+//     share 50 ms more (deferral.go). A replica with 16 MiB waiting takes no further writes. This
+//     time is shared among ranges, so an identity that writes to many has many shares.
 //   - It may have 16 reads whose replies are being built. Of replies above 256 KiB, 4 are built at
 //     once for all identities, first come, first served.
 //
@@ -127,7 +128,7 @@
 //     replica.
 //   - Its questions about transactions may take 32 MiB, and 16 are answered at once.
 //   - Messages that its nodes have not read may take 256 MiB, beyond which those of the node that
-//     has been stuck for longest are dropped. One turn sends one node 32 MiB of entries.
+//     has been stuck for longest are dropped. One iteration sends one node 32 MiB of entries.
 //   - A range's log may have 16 MiB in memory, and all longer ones 1 GiB together.
 //   - Its splits and copies may make 12,500 replicas, and 10 more each second while the node has
 //     under 50,000.

@@ -20,7 +20,7 @@ const (
 	// listVoteLevel is the format level from which nodes elect in lists.
 	listVoteLevel = 3
 	// maxLinesPerRange is for each range that is shared with a list's sender. A false list could
-	// otherwise have one turn store 200,000 terms.
+	// otherwise have one iteration store 200,000 terms.
 	maxLinesPerRange = 4
 
 	// A plain replica is not woken in turn for headStartTicks after it was scheduled, or after its
@@ -34,7 +34,7 @@ const (
 // elector is a node's part in elections in lists.
 type elector struct {
 	n *node
-	// lists are this turn's, by the node that they are for.
+	// lists are this iteration's, by the node that they are for.
 	lists map[uint64][]byte
 	// busyUntil is listAgainTicks after a list last reached a replica of a backlog.
 	busyUntil tick
@@ -178,7 +178,8 @@ func (e *elector) take(from uint64, m wire.Message) {
 	}
 }
 
-// store adds a new standing to the turn's batch. As for Raft, only a term or a vote is a promise.
+// store adds a new standing to the iteration's batch. As for Raft, only a term or a vote is a
+// promise.
 func (e *elector) store(r *replica, s listvote.Standing) {
 	n := e.n
 	isPromise := s.Term != r.Term || s.Vote != r.Vote
@@ -244,7 +245,7 @@ func (e *elector) beginLeading(r *replica) {
 	n.reports.AddInBulk(r)
 }
 
-// send ends a turn. The lists leave once its batch is synced and countersigned.
+// send ends an iteration. The lists leave once its batch is synced and countersigned.
 func (e *elector) send() {
 	for node, list := range e.lists {
 		e.n.send(node, wire.Message{Kind: wire.KindVotes, Body: list})

@@ -53,8 +53,8 @@ func (n *node) reclaimErased(r *replica) {
 	})
 }
 
-// reclaimLog has the span of a replica's log compacted after this turn, if it takes much space.
-// Every value was once in an entry, and the tombstone of a dropped entry is small too.
+// reclaimLog has the span of a replica's log compacted after this iteration, if it takes much
+// space. Every value was once in an entry, and the tombstone of a dropped entry is small too.
 func (r *replica) reclaimLog(disk *engine.Disk) {
 	disk.ReclaimLog(r.id(), minErasedBytes)
 }

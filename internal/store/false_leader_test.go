@@ -20,7 +20,8 @@ import (
 
 // Entries can be made to cost milliseconds each, so a node that has used its slice defers them. Two
 // changes of membership after them, which need not even be valid, must not make it apply them all
-// in one turn, while its other ranges wait. The control has the same entries without the changes.
+// in one iteration, while its other ranges wait. The control has the same entries without the
+// changes.
 func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
@@ -38,7 +39,7 @@ func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) 
 					commit(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data})
 				}
 				if applied := r.Applied - before; applied > 10 {
-					t.Errorf("one turn applied %d entries after its slice was spent", applied)
+					t.Errorf("one iteration applied %d entries after its slice was spent", applied)
 				}
 			})
 		})

@@ -49,7 +49,7 @@ func (p *process) learnFormatLevel(ctx context.Context, level int) error {
 	})
 }
 
-// saveFormatLevel adds the level to the turn's batch.
+// saveFormatLevel adds the level to the iteration's batch.
 func (n *node) saveFormatLevel(level int) {
 	who := n.identity
 	who.Format = diskFormatAt(level)

@@ -23,7 +23,7 @@ import (
 const maxLoadedLogBytes = 4 * maxLogBytes
 
 // maxLogReadBytes bounds what a node reads of those entries in one tick, since its loop waits for
-// that. It is as much as one turn sends to a node.
+// that. It is as much as one iteration sends to a node.
 const maxLogReadBytes = maxOutboxBytes
 
 // maxLogReadShare is what any one asker may use of that. A false follower can have the same entries

@@ -154,7 +154,7 @@ func TestAbandonedWritesCannotFillAStalledNode(t *testing.T) {
 	})
 }
 
-func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
+func TestSlowSenderGetsOneSliceOfEachIteration(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -441,7 +441,7 @@ func TestInventedNodesAreNotAskedWithoutBound(t *testing.T) {
 }
 
 // Each append begins with one more large entry, and ends in empty ones that keep the log as long as
-// it was. It comes as one message, or as several in one turn.
+// it was. It comes as one message, or as several in one iteration.
 func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 	if seeded.Replayed(t) {
 		return

@@ -20,7 +20,7 @@ func (h *host) applyRemovalAlone(from uint64) {
 			Kind: rangedesc.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(from),
 		}, nil)
 		for r.PeerOn(from) != nil {
-			if n.endTurn() != nil {
+			if n.endIteration() != nil {
 				return
 			}
 			(<-n.events)(n)

@@ -94,9 +94,9 @@ func (n *node) introduce(node uint64) {
 	}
 }
 
-// noteAttestation records that a node has attested the disk. It is synced in this turn, before any
-// vote or acknowledgement that it allows. That node may be dead by the next start, which would then
-// wait for it in ranges that have come to count on this one.
+// noteAttestation records that a node has attested the disk. It is synced in this iteration, before
+// any vote or acknowledgement that it allows. That node may be dead by the next start, which would
+// then wait for it in ranges that have come to count on this one.
 func (d *diskState) noteAttestation(node uint64, disk *engine.Disk) {
 	if d.IDFloor != 0 && !d.AttestedBy[node] {
 		d.AttestedBy[node] = true

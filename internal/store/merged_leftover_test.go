@@ -57,12 +57,12 @@ func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
 			away := c.hostOf(3)
 			merge := c.stamp(source, mergeInto(target))
 			if missesMerge {
-				// Its turns run here until the source is frozen. It says so at its next tick, and
-				// hears nothing more.
+				// Its iterations run here until the source is frozen. It says so at its next tick,
+				// and hears nothing more.
 				away.inspect(func(n *node) {
 					n.peers.extraTimeout = maxExtraTimeout
 					c.send(merge)
-					for !n.replicas[source.Region.Id].Frozen() && n.endTurn() == nil {
+					for !n.replicas[source.Region.Id].Frozen() && n.endIteration() == nil {
 						(<-n.events)(n)
 						n.advance(n.replicas[source.Region.Id])
 					}
@@ -184,7 +184,7 @@ func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
 			into := c.routeTo(target)
 			away.inspect(func(n *node) {
 				c.send(c.stamp(from, mergeInto(into)))
-				for !n.replicas[into.Region.Id].Expecting() && n.endTurn() == nil {
+				for !n.replicas[into.Region.Id].Expecting() && n.endIteration() == nil {
 					(<-n.events)(n)
 					n.advance(n.replicas[into.Region.Id])
 				}

@@ -72,7 +72,7 @@ func TestACheckedDigestLeavesOutARangeWithoutAQuorum(t *testing.T) {
 	})
 }
 
-// All happens in one turn, so that the node's own stream takes nothing.
+// All happens in one iteration, so that the node's own stream takes nothing.
 func TestDemandedChecksEndInADigestAndOnlyWhatDiffersReports(t *testing.T) {
 	if seeded.Replayed(t) {
 		return

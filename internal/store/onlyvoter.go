@@ -17,7 +17,7 @@ import (
 // ownCommit marks where deferred entries begin that Raft has committed by this node's word alone.
 type ownCommit struct {
 	from uint64
-	// until is nil while their turn has yet to be committed.
+	// until is nil while their iteration has yet to be committed.
 	until *notary.Milestone
 }
 

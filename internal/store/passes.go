@@ -10,8 +10,8 @@ import (
 )
 
 // A peer's death or return concerns every range that it shares with this node, and a zone has many
-// peers. To look at them all in one turn kept clients waiting for seconds. So work that may visit
-// any number of replicas is done in stints, between which the loop serves clients.
+// peers. To look at them all in one iteration kept clients waiting for seconds. So work that may
+// visit any number of replicas is done in stints, between which the loop serves clients.
 
 const (
 	// A visit mostly waits for memory, and took from 1 to 5 µs. So a stint is bounded in time too,
@@ -21,7 +21,7 @@ const (
 	maxStintTime     = lanes.Slice / 2
 )
 
-// stint counts the visits of one kind of work in one turn.
+// stint counts the visits of one kind of work in one iteration.
 type stint struct {
 	now     func() time.Duration
 	beganAt time.Duration
@@ -37,8 +37,8 @@ func (s *stint) goesOn() bool {
 	return !isLate && s.visits <= maxStintVisits
 }
 
-// visitReplicas has the loop visit the replica of every key on this node, in as many turns as that
-// takes. The ranges may change in between, so one replica may overlap an earlier one.
+// visitReplicas has the loop visit the replica of every key on this node, in as many iterations as
+// that takes. The ranges may change in between, so one replica may overlap an earlier one.
 func (p *process) visitReplicas(ctx context.Context, visit func(*node, *replica)) error {
 	var from []byte
 	for isDone := false; !isDone; {

@@ -74,7 +74,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 
 	whole := c.routeTo(right)
 	if !appliesSplit {
-		// Its turns run here until it has stored the split. It says so, and hears no more.
+		// Its iterations run here until it has stored the split. It says so, and hears no more.
 		second.inspect(func(n *node) {
 			r := n.replicas[whole.Region.Id]
 			holdsSplit := func() bool {
@@ -86,7 +86,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 				return false
 			}
 			c.send(c.stamp(whole, split(right)))
-			for !holdsSplit() && n.endTurn() == nil {
+			for !holdsSplit() && n.endIteration() == nil {
 				(<-n.events)(n)
 				n.advance(r)
 			}
@@ -162,8 +162,8 @@ const laggardValue = "in the piece"
 
 var laggardKey = boundAfter(1, 'z')
 
-// withLaggard runs in one turn of node 3, while the two other nodes are stopped. Of the two ranges,
-// the second holds laggardKey.
+// withLaggard runs in one iteration of node 3, while the two other nodes are stopped. Of the two
+// ranges, the second holds laggardKey.
 func withLaggard(t *testing.T, key []byte, act func(*laggard)) *cluster {
 	c := newCluster(t, 3, 2)
 	c.write(laggardKey, "", laggardValue)

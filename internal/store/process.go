@@ -22,7 +22,7 @@ import (
 
 // process is what all the goroutines of one incarnation share. Each field is set before the first
 // of them starts, and is then constant or safe for concurrent use. None leads to the node, so the
-// only way to a replica or to the turn's batch is to post an event. internal/lint checks that.
+// only way to a replica or to the iteration's batch is to post an event. internal/lint checks that.
 type process struct {
 	Config
 	identity
@@ -82,8 +82,8 @@ func (p *process) post(ctx context.Context, e event) error {
 	}
 }
 
-// call posts an event, and waits until its turn has been committed. After an error the event may
-// still run.
+// call posts an event, and waits until its iteration has been committed. After an error the event
+// may still run.
 func (p *process) call(ctx context.Context, e event) error {
 	_, err := await(ctx, p, func(n *node, finish func(struct{})) {
 		e(n)
@@ -93,7 +93,7 @@ func (p *process) call(ctx context.Context, e event) error {
 }
 
 // await posts an event, and waits for a result. The event, or a later one to which it passes
-// finish, supplies that result. It is delivered once that turn has been committed.
+// finish, supplies that result. It is delivered once that iteration has been committed.
 func await[T any](ctx context.Context, p *process, act func(n *node, finish func(T))) (T, error) {
 	return awaitVia(ctx, p, func(e event) error { return p.post(ctx, e) }, act)
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// ordersPerTurn keeps a rebuild of thousands of ranges from stalling the node's other ranges.
-	ordersPerTurn = 16
+	// ordersPerIteration keeps a rebuild of thousands of ranges from stalling the node's other
+	// ranges.
+	ordersPerIteration = 16
 	// maxReplayBytes ends a replay long before its batch reaches Pebble's limit of 4 GiB.
 	maxReplayBytes = 1 << 30
 )
@@ -36,7 +37,7 @@ func (p *process) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, e
 	// fails, an earlier one will: nodes ask every 10 s, and the rebuild has waited for 45 s.
 	_ = p.coordinator.Issued.Refresh(ctx)
 	for _, stage := range []func(*node, pdext.Order) error{(*node).replayFor, (*node).carryOut} {
-		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
+		for some := range slices.Chunk(orders.Orders, ordersPerIteration) {
 			err := p.underBallot(ctx, orders.Ballot, func(n *node) (err error) {
 				for _, order := range some {
 					err = errors.Join(err, stage(n, order))

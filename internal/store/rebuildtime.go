@@ -19,8 +19,8 @@ import (
 // joins later gets it from the coordinator. A rebuilt range also has the time of its own rebuild,
 // as a watermark.
 
-// raiseRebuildTime adds a later time to the turn's batch. It takes effect at once, since nothing
-// that this turn proposes leaves before the batch is on the disk.
+// raiseRebuildTime adds a later time to the iteration's batch. It takes effect at once, since
+// nothing that this iteration proposes leaves before the batch is on the disk.
 func (h *rebuildHistory) raiseRebuildTime(to uint64, disk *engine.Disk) {
 	if to <= h.time {
 		return

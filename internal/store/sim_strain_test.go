@@ -39,8 +39,8 @@ var strain struct {
 	batchBytes, tableBytes, deferredBytes int
 	logEntries, appendBytes               uint64
 
-	beforeTurnEnds, beforeCommit func(*node)
-	beforeDrop                   func(*node, *replica)
+	beforeIterationEnds, beforeCommit func(*node)
+	beforeDrop                        func(*node, *replica)
 	// afterApply returns a time that the entry is said to have taken.
 	afterApply func(*node, *replica, *raftpb.Entry) time.Duration
 }
@@ -59,8 +59,8 @@ func strainEdits() []mutant.Edit {
 		{"deferral.go", "> maxDeferredBytes", "> strain.deferredBytes"},
 		{"deferral.go", "took = time.Since(began)",
 			"began = began.Add(-strain.afterApply(n, r, entry)); took = time.Since(began)"},
-		{"node.go", "func (n *node) endTurn() error {",
-			"func (n *node) endTurn() error { strain.beforeTurnEnds(n)"},
+		{"node.go", "func (n *node) endIteration() error {",
+			"func (n *node) endIteration() error { strain.beforeIterationEnds(n)"},
 		{"node.go", "func (n *node) commit() error {",
 			"func (n *node) commit() error { strain.beforeCommit(n)"},
 		{"replica.go", "func (n *node) dropReplica(r *replica) {",
@@ -118,7 +118,7 @@ func newStrainer(w *world) *strainer {
 	strain.deferredBytes = oneOf(maxDeferredBytes, maxDeferredBytes, 1500)
 	strain.logEntries = oneOf[uint64](maxLogEntries, 30, 6)
 	strain.appendBytes = oneOf[uint64](maxAppendBytes, maxAppendBytes, 100)
-	strain.beforeTurnEnds = s.beforeTurnEnds
+	strain.beforeIterationEnds = s.beforeIterationEnds
 	strain.beforeCommit = s.auditCommit
 	strain.beforeDrop = s.auditDrop
 	strain.afterApply = s.afterApply
@@ -185,7 +185,7 @@ func (s *strainer) siteOf(n *node) *site {
 
 func (s *strainer) losesMessage() bool { return s.w.stormy && s.lossOdds > 0 && oneIn(s.lossOdds) }
 
-func (s *strainer) beforeTurnEnds(n *node) {
+func (s *strainer) beforeIterationEnds(n *node) {
 	if len(n.deferrals.queue) > 0 {
 		s.w.reach("entries are deferred")
 		time.Sleep(rand.N(10 * time.Millisecond))

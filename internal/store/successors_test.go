@@ -40,7 +40,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 	c.hostOf(3).stop()
 	late.start()
 
-	// Only node 1 is up to answer. Everything here happens in one turn of the loop.
+	// Only node 1 is up to answer. Everything here happens in one iteration of the loop.
 	late.inspect(func(n *node) {
 		r := n.replicas[stale.Id]
 		if r == nil {

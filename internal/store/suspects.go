@@ -73,7 +73,7 @@ func (n *node) replaceLeader(r *replica, leader *metapb.Peer) {
 	_ = g.raft.ForgetLeader()
 	n.groups.ready[r] = true
 	successor := n.successor(r)
-	// Raft may have entered a new term earlier in this turn, which r does not show yet.
+	// Raft may have entered a new term earlier in this iteration, which r does not show yet.
 	if n.now < g.campaignAt || successor == nil || g.raft.BasicStatus().GetTerm() != r.Term {
 		return
 	}

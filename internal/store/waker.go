@@ -159,8 +159,9 @@ func (w *waker) wakeFollowersOf(leader uint64) {
 }
 
 // offerToLists lets some of the replicas that wait begin an exchange of lists. Each exchange costs
-// its nodes and the coordinator more in later turns, so their number follows the window, from 64 to
-// 128 in a tick. At 256, payments on busy cores took twice as long (journal/elections-in-lists.md).
+// its nodes and the coordinator more in later iterations, so their number follows the window, from
+// 64 to 128 in a tick. At 256, payments on busy cores took twice as long
+// (journal/elections-in-lists.md).
 func (w *waker) offerToLists() {
 	n := w.n
 	if n.notaries.MustAbstain() {

@@ -8,9 +8,9 @@ import (
 )
 
 // A restart, or a node's death or return, leaves thousands of quiesced replicas with something to
-// do. An awake replica costs time at every tick, so too many at once make the turns so long that
-// none finishes, and clients wait for seconds. They are therefore woken in turn, and a window
-// bounds those that are at work. Like TCP's, it begins small, grows while the loop's turns are
+// do. An awake replica costs time at every tick, so too many at once make the iterations so long
+// that none finishes, and clients wait for seconds. They are therefore woken in turn, and a window
+// bounds those that are at work. Like TCP's, it begins small, grows while the loop's iterations are
 // short, and shrinks when they are long (AIMD).
 //
 // A replica also wakes its range's other replicas, which cannot refuse. So a peer gets only its
@@ -31,8 +31,8 @@ const (
 	// windowTicks is how long a replica keeps its place in the window. One that stays awake for its
 	// clients, or to wait for a copy, must not hold up the rest for ever.
 	windowTicks = 5 * ticksPerSecond
-	// longTurn does not include the usual time of a sync.
-	longTurn = 40 * time.Millisecond
+	// longIteration does not include the usual time of a sync.
+	longIteration = 40 * time.Millisecond
 	// maxPassedOver bounds one tick's search for replicas whose peers have room.
 	maxPassedOver = 256
 )
@@ -43,8 +43,8 @@ type wakePacer struct {
 	// wokenAt has the replicas in the window, and onNode counts them by their ranges' nodes.
 	wokenAt map[*replica]tick
 	onNode  map[uint64]int
-	// hadLongTurn is about the time since the last tick.
-	hadLongTurn bool
+	// hadLongIteration is about the time since the last tick.
+	hadLongIteration bool
 }
 
 func newWakePacer() wakePacer {
@@ -53,21 +53,21 @@ func newWakePacer() wakePacer {
 	}
 }
 
-func (w *wakePacer) noteTurn(took time.Duration) {
-	w.hadLongTurn = w.hadLongTurn || took > longTurn
+func (w *wakePacer) noteIteration(took time.Duration) {
+	w.hadLongIteration = w.hadLongIteration || took > longIteration
 }
 
 // room is called at each tick, and returns how many replicas may be woken now.
 func (w *wakePacer) room(now tick, isAnyWaiting bool) int {
 	switch {
-	case w.hadLongTurn:
+	case w.hadLongIteration:
 		w.window = max(w.window*3/4, minWakeWindow)
 	case isAnyWaiting:
 		w.window = min(w.window+wakeWindowStep, maxWakeWindow)
 	default:
 		w.window = min(w.window+wakeWindowStep, firstWakeWindow)
 	}
-	w.hadLongTurn = false
+	w.hadLongIteration = false
 	clear(w.onNode)
 	for r, at := range w.wokenAt {
 		if r.group == nil || now-at >= windowTicks {

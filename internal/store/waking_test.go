@@ -20,7 +20,7 @@ func scheduleAll(n *node) {
 	}
 }
 
-// withAllScheduled runs look in one turn of a node, all of whose replicas wait to be woken.
+// withAllScheduled runs look in one iteration of a node, all of whose replicas wait to be woken.
 func withAllScheduled(t *testing.T, ranges int, look func(*node)) {
 	c := newCluster(t, 3, ranges)
 	c.awaitQuiescence()
@@ -82,7 +82,7 @@ func TestAPeerGetsOnlyItsShareOfTheWindow(t *testing.T) {
 	})
 }
 
-func TestWakingYieldsWhileTurnsAreLong(t *testing.T) {
+func TestWakingYieldsWhileIterationsAreLong(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
@@ -100,7 +100,7 @@ func TestWakingYieldsWhileTurnsAreLong(t *testing.T) {
 	}
 	c.awaitQuiescence()
 	for range 50 {
-		h.inspect(func(*node) { time.Sleep(2 * longTurn) })
+		h.inspect(func(*node) { time.Sleep(2 * longIteration) })
 	}
 	if woken := wokenInOneTick(); woken == 0 || woken >= firstWakeWindow {
 		t.Errorf("a busy node woke %d replicas", woken)
@@ -142,7 +142,7 @@ func TestEachRuleOfWakingIsMissedWhenRemoved(t *testing.T) {
 			"n.peers.isStillSilent(to.StoreId)", "false"},
 		{"TestAPeerGetsOnlyItsShare", "for one peer", "waking.go", "!w.peersHaveRoom(r)", "false"},
 		{"TestAPeerGetsOnlyItsShare", "hold up", "waking.go", "now-at >= windowTicks", "now < at"},
-		{"TestWakingYields", "a busy node woke", "waking.go", "took > longTurn", "false"},
+		{"TestWakingYields", "a busy node woke", "waking.go", "took > longIteration", "false"},
 		{"TestAReplicaThatAClientAsks", "client wait", "suspects.go",
 			"n.waking.awaitsWaking(r)", "false"},
 		{"TestAReplicaThatWaitsItsTurn", "looked up", "resting.go",

@@ -30,7 +30,7 @@ each simulator. The strained simulator catches the old rule at its first seed.
 **Cost.** A follower sends one or two more acknowledgements for each change of membership, and takes at
 most 8 such changes from one message. No format or protocol changes.
 
-**Tests.** `TestCrashInALargeTurnDoesNotLeaveAReplicaTwoChangesBehind`,
+**Tests.** `TestCrashInALargeIterationDoesNotLeaveAReplicaTwoChangesBehind`,
 `TestEveryCommitIsAtMostOneChangeOfMembersBehind` and `TestReplicaThatStartsTwoChangesBehindAppliesTheFirst`
 in `internal/store`, with three mutants. The simulator's strained runs check the rule at every commit, and
 `spec/storage.pml` has it as `early-commit`.

@@ -64,7 +64,7 @@ func (p *Reporter[R]) TakeBatch(isNamed bool) Batch {
 }
 
 // takeReports describes some of the ranges that are due. It looks at one pack's worth, so that a
-// demand for quorum checks does not send thousands of them in one turn.
+// demand for quorum checks does not send thousands of them in one iteration.
 func (p *Reporter[R]) takeReports() (reports []Report) {
 	taken := 0
 	for r, urgency := range p.queue.Take() {

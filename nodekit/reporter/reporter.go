@@ -131,8 +131,8 @@ func New[R comparable](id uint64, node Node[R]) *Reporter[R] {
 // Due wakes the goroutine that calls TakeBatch. Due and Wake are safe for concurrent use.
 func (p *Reporter[R]) Due() <-chan struct{} { return p.due }
 
-// Wake has a batch taken. The node calls it when it raises its fence, and whenever a turn of its
-// work ends with HasReports true.
+// Wake has a batch taken. The node calls it when it raises its fence, and whenever an iteration of
+// its work ends with HasReports true.
 func (p *Reporter[R]) Wake() {
 	select {
 	case p.due <- struct{}{}:

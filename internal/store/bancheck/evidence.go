@@ -27,10 +27,10 @@ func (e *evidence) whenRaised() <-chan struct{} {
 	return e.raised
 }
 
-// ProbeSoon has a node probed at the end of the turn. It is for the loop.
+// ProbeSoon has a node probed at the end of the iteration. It is for the loop.
 func (g *Gate) ProbeSoon(node uint64) { g.due[node] = true }
 
-// SendProbes sends each node one probe for all the requests of the turn. It is for the loop.
+// SendProbes sends each node one probe for all the requests of the iteration. It is for the loop.
 func (g *Gate) SendProbes() {
 	if len(g.due) == 0 {
 		return

@@ -49,7 +49,7 @@ type Gate struct {
 	lease   lease
 	serial  atomic.Uint64
 	probes  nonce.Ledger
-	// due is the nodes to be probed at the end of the turn. Only the loop uses it.
+	// due is the nodes to be probed at the end of the iteration. Only the loop uses it.
 	due        map[uint64]bool
 	callWanted chan struct{}
 

@@ -47,7 +47,7 @@ func passed() (Verdict, <-chan struct{})     { return Vouched, nil }
 func unleased() (Verdict, <-chan struct{})   { return Answered, nil }
 func unanswered() (Verdict, <-chan struct{}) { return Unanswered, nil }
 
-// begin is a turn with one request.
+// begin is an iteration with one request.
 func (r *rig) begin(request Request, region *metapb.Region) Check {
 	check := r.Begin(request, region, true)
 	r.SendProbes()

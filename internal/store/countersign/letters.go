@@ -70,7 +70,7 @@ func (s *Notaries) TakeLetters(received []seats.Letter, banned map[uint64]bool) 
 	}
 }
 
-// answerLetter is for the loop, whose turn then syncs any new mark.
+// answerLetter is for the loop, whose iteration then syncs any new mark.
 func (s *Notaries) answerLetter(letter seats.Letter) {
 	probe, err := notary.ReadProbe(letter.Body)
 	if err != nil {

@@ -3,7 +3,7 @@
 // others.
 //
 // Probes and answers bypass the loop, so a message leaves as soon as the deciding answer arrives,
-// whatever the loop is doing. Only a notary's sync needs a turn, which serves all its nodes.
+// whatever the loop is doing. Only a notary's sync needs an iteration, which serves all its nodes.
 //
 // A node has no notaries at format level 1, and so none under PD. Nothing is held back then.
 package countersign
@@ -31,14 +31,14 @@ import (
 const (
 	// ticksPerSecond is how often Tick is called.
 	ticksPerSecond = 10
-	// MaxTurnBytes is how much one turn of the loop may send to one node.
-	MaxTurnBytes = 32 << 20
+	// MaxIterationBytes is how much one iteration of the loop may send to one node.
+	MaxIterationBytes = 32 << 20
 	// muteTicks is how long the notaries may fail to answer before the node withdraws from its
 	// ranges. It is as long as a link waits before it takes a node for dead.
 	muteTicks = 3 * ticksPerSecond
 	// maxHeldBytes bounds the messages that are held back. Beyond it they are dropped, and Raft
-	// sends them again. It is room for four turns that each send all they may to one node.
-	maxHeldBytes = 4 * MaxTurnBytes
+	// sends them again. It is room for four iterations that each send all they may to one node.
+	maxHeldBytes = 4 * MaxIterationBytes
 	// heldOverheadBytes estimates the memory of a held message, apart from its bytes.
 	heldOverheadBytes = 64
 )
@@ -53,7 +53,7 @@ type Notaries struct {
 	// HoldsLease is set with them, and says whether the node holds a serving lease.
 	HoldsLease func() bool
 	now        func() time.Duration
-	// Wake asks the loop for a turn. While LoopWaits is set, every accepted probe does so.
+	// Wake asks the loop for an iteration. While LoopWaits is set, every accepted probe does so.
 	Wake      chan struct{}
 	LoopWaits atomic.Bool
 	// These let the loop ask for each message without a lock.
@@ -137,10 +137,10 @@ func (s *Notaries) Connect(
 	s.HoldsLease = holdsLease
 }
 
-// TurnWanted tells the loop that the end of a turn has something to do.
-func (s *Notaries) TurnWanted() <-chan struct{} { return s.Wake }
+// IterationWanted tells the loop that the end of an iteration has something to do.
+func (s *Notaries) IterationWanted() <-chan struct{} { return s.Wake }
 
-// SetLoopWaits says whether the loop wants a turn at every accepted probe.
+// SetLoopWaits says whether the loop wants an iteration at every accepted probe.
 func (s *Notaries) SetLoopWaits(waits bool) { s.LoopWaits.Store(waits) }
 
 // Inspect is for tests. It takes no lock, since the simulator may have paused the holder. watched
@@ -249,8 +249,8 @@ func (s *Notaries) NoteSynced() {
 	s.receipts = nil
 }
 
-// Ask is for the loop. Its milestone passes once a majority has accepted a probe of this turn or a
-// later one. So no other branch of this node had gone on, and a majority had not banned it.
+// Ask is for the loop. Its milestone passes once a majority has accepted a probe of this iteration
+// or a later one. So no other branch of this node had gone on, and a majority had not banned it.
 func (s *Notaries) Ask() notary.Milestone {
 	if !s.IsActive() {
 		return notary.Milestone{}
@@ -286,7 +286,7 @@ func (s *Notaries) RoundAfterNow() bancheck.Round {
 	}
 }
 
-// AfterPromises returns a milestone that passes once all committed turns are countersigned.
+// AfterPromises returns a milestone that passes once all committed iterations are countersigned.
 func (s *Notaries) AfterPromises() notary.Milestone {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -325,7 +325,7 @@ func (s *Notaries) Await(ctx context.Context, t notary.Milestone) error {
 	}
 }
 
-// SendRound is for the loop. It probes every notary, if the turn has given a reason to.
+// SendRound is for the loop. It probes every notary, if the iteration has given a reason to.
 func (s *Notaries) SendRound() {
 	if !s.isAsked && !s.hasNewMark {
 		return
@@ -351,8 +351,8 @@ func (s *Notaries) probe(isUrgent bool) {
 	}
 }
 
-// SendAfterPromises is for the loop, and takes the messages of a turn that has been committed.
-// Hints leave at once.
+// SendAfterPromises is for the loop, and takes the messages of an iteration that has been
+// committed. Hints leave at once.
 func (s *Notaries) SendAfterPromises(outbox []wire.Envelope) {
 	until := s.AfterPromises()
 	for _, e := range outbox {

@@ -62,7 +62,7 @@ func TestRemovalAddsLittleToTheBatchAndSparesLaterWrites(t *testing.T) {
 			if size := l.d.Batch.Len(); size > 2*maxDeletedKeyBytes {
 				t.Errorf("removing %d rows has put %d bytes in the batch", 3*rows, size)
 			}
-			// A new replica of the same keys arrives in the same turn.
+			// A new replica of the same keys arrives in the same iteration.
 			l.write("c", 2, 10)
 			entries := 0
 			l.d.Each(KeyLog, func(uint64, []byte) error { entries++; return nil })

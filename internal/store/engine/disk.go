@@ -1,7 +1,7 @@
-// Package engine is a storage node's Pebble database. It has the keys and the batch of each turn
-// (disk.go), the check at each start that no write has been lost (damage.go), the staging of copies
-// (staging.go), the watch on the disk's faults (faults.go), and the accounts of space. It knows
-// nothing of Raft's state or of other nodes.
+// Package engine is a storage node's Pebble database. It has the keys and the batch of each
+// iteration (disk.go), the check at each start that no write has been lost (damage.go), the staging
+// of copies (staging.go), the watch on the disk's faults (faults.go), and the accounts of space. It
+// knows nothing of Raft's state or of other nodes.
 package engine
 
 import (
@@ -86,8 +86,8 @@ type Volume struct {
 	reservedBytes atomic.Int64
 }
 
-// Disk is a node's database, and the one batch in which a turn's changes to all ranges are made
-// together. Only one goroutine may use it.
+// Disk is a node's database, and the one batch in which an iteration's changes to all ranges are
+// made together. Only one goroutine may use it.
 type Disk struct {
 	*Volume
 	// Batch is indexed, so that it reads as the database will once it is committed.

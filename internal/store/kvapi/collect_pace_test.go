@@ -11,7 +11,8 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// busyLoop stands for a node's loop, in which each question and each round of Raft takes a turn.
+// busyLoop stands for a node's loop, in which each question and each round of Raft takes an
+// iteration.
 type busyLoop struct {
 	kvapi.Ranges
 	questions, proposals atomic.Int32
@@ -40,8 +41,8 @@ func (l *busyLoop) Propose(
 	return l.Ranges.Propose(ctx, route, command)
 }
 
-// Clients write a thousand rows in one turn of a node's loop. Collection keeps up only if it needs
-// few turns too, so the test counts those and not seconds.
+// Clients write a thousand rows in one iteration of a node's loop. Collection keeps up only if it
+// needs few iterations too, so the test counts those and not seconds.
 func TestOldVersionsAreCollectedAsFastAsTheyAreMade(t *testing.T) {
 	cluster, txns, _ := start(t)
 	keys := numbered(1000)

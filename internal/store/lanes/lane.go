@@ -5,9 +5,9 @@
 // certificate could fill the node's memory and keep everyone else waiting.
 //
 // So each identity has a queue of its own, a lane, which is bounded in bytes. A sender whose lane
-// is full waits, and for a peer that means that its connection is not read. In each turn the loop
-// serves every lane that has events, for at most one time slice. That is round-robin scheduling by
-// measured time, so it needs no estimate of what each kind of event costs.
+// is full waits, and for a peer that means that its connection is not read. In each iteration the
+// loop serves every lane that has events, for at most one time slice. That is round-robin
+// scheduling by measured time, so it needs no estimate of what each kind of event costs.
 //
 // The wait cannot deadlock. Only the loop makes room, and the loop never waits for another node,
 // since the mesh drops what it cannot send.
@@ -32,7 +32,7 @@ const (
 	MaxTotalBytes = 256 << 20
 	// eventBytes is added to each event's size, for its closure and the headers of its message.
 	eventBytes = 1 << 10
-	// Slice is the time after which the loop leaves the rest of a lane for the next turn.
+	// Slice is the time after which the loop leaves the rest of a lane for the next iteration.
 	Slice = 10 * time.Millisecond
 	// maxSlice bounds the longer slice of a lane that is behind, at one tick. See slice.
 	maxSlice = 100 * time.Millisecond
@@ -59,7 +59,7 @@ var ErrStopped = errors.New("the storage node is stopping")
 // Loop is what lanes need of the loop. Its state has the type L, which they only pass on.
 type Loop[L any] struct {
 	Inbox chan<- func(L)
-	// AfterCommit has an action run at the end of the present turn.
+	// AfterCommit has an action run at the end of the present iteration.
 	AfterCommit func(state L, action func())
 	// Running ends when the loop is told to stop, and Stopped is closed once it has.
 	Running context.Context
@@ -86,7 +86,7 @@ type Lane[L any] struct {
 
 	mu      sync.Mutex
 	waiting []laneEvent[L]
-	// scheduled says that serve is in the node's inbox, or has run in this turn.
+	// scheduled says that serve is in the node's inbox, or has run in this iteration.
 	scheduled bool
 
 	// behindSince is when serve last left events waiting, or zero if it left none. It belongs to
@@ -189,8 +189,8 @@ func (l *Lane[L]) schedule() {
 	}
 }
 
-// serve runs in the loop. It takes only the events that are already waiting, so one turn gets no
-// more from a lane than the lane holds.
+// serve runs in the loop. It takes only the events that are already waiting, so one iteration gets
+// no more from a lane than the lane holds.
 func (l *Lane[L]) serve(state L) {
 	l.mu.Lock()
 	events := l.waiting
@@ -218,12 +218,13 @@ func (l *Lane[L]) serve(state L) {
 	}
 	l.mu.Unlock()
 	l.Release(freed)
-	l.set.loop.AfterCommit(state, l.endTurn)
+	l.set.loop.AfterCommit(state, l.endIteration)
 }
 
 // slice gives a lane that is behind as much time as the loop has just spent on everything else.
-// With thousands of ranges awake, a turn takes far longer than Slice. A fixed slice would then
-// take in fewer heartbeats than the peers send, and the resulting elections keep the ranges awake.
+// With thousands of ranges awake, an iteration takes far longer than Slice. A fixed slice would
+// then take in fewer heartbeats than the peers send, and the resulting elections keep the ranges
+// awake.
 func (l *Lane[L]) slice(now time.Time) time.Duration {
 	if l.behindSince.IsZero() {
 		return Slice
@@ -231,7 +232,7 @@ func (l *Lane[L]) slice(now time.Time) time.Duration {
 	return min(max(now.Sub(l.behindSince), Slice), maxSlice)
 }
 
-func (l *Lane[L]) endTurn() {
+func (l *Lane[L]) endIteration() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.scheduled = len(l.waiting) > 0

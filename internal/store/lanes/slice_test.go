@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
+func TestLaneThatIsBehindGetsHalfOfALongIteration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New(Loop[any]{
 			Inbox: make(chan func(any), 1), AfterCommit: func(any, func()) {},
@@ -17,17 +17,18 @@ func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for _, turn := range []struct{ otherWork, want time.Duration }{
+		for _, iteration := range []struct{ otherWork, want time.Duration }{
 			{time.Second, Slice}, // It was not behind.
 			{0, Slice},
 			{5 * Slice, 5 * Slice},
 			{time.Second, maxSlice},
 		} {
-			time.Sleep(turn.otherWork)
+			time.Sleep(iteration.otherWork)
 			began := time.Now()
 			l.serve(nil)
-			if got := time.Since(began); got != turn.want {
-				t.Errorf("after %v of other work it got %v, not %v", turn.otherWork, got, turn.want)
+			if got := time.Since(began); got != iteration.want {
+				t.Errorf("after %v of other work it got %v, not %v",
+					iteration.otherWork, got, iteration.want)
 			}
 		}
 	})

@@ -15,7 +15,7 @@ import (
 
 // The thief sends each node of another range a lock of 8 MB, thousands of heartbeats that read
 // it, and two changes of membership, which need not even be valid. The nodes must not apply all of
-// that in one turn of their loops. The control has the same entries without the two changes.
+// that in one iteration of their loops. The control has the same entries without the two changes.
 //
 //suite:quiet
 func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) {

@@ -235,9 +235,9 @@ func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
 	}
 }
 
-// A leader turns the term of a quorum reply into a Raft message of its own making. If the replica
-// stored the highest term, its next campaign would overflow, at this start and at every later one.
-// The thief needs no copy for this, only a range that it shares with the node.
+// A leader turns the term of a quorum reply into a Raft message of its own making. If the
+// replica stored the highest term, its next campaign would overflow, at this start and at every
+// later one. The thief needs no copy for this, only a range that it shares with the node.
 func TestOneQuorumReplyCannotKeepAStorageNodeFromStarting(t *testing.T) {
 	for name, term := range map[string]uint64{"control": 1 << 40, "highest term": math.MaxUint64} {
 		t.Run(name, func(t *testing.T) {
@@ -338,8 +338,8 @@ func TestOneStoreCertificateCannotKeepEveryOtherNodeFromStarting(t *testing.T) {
 	}
 }
 
-// Each of these makes Raft panic in a later part of the turn, and not while a message is stepped or
-// an entry applied.
+// Each of these makes Raft panic in a later part of the iteration, and not while a message is
+// stepped or an entry applied.
 func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
 	const (
 		kindQuiesce = 4

@@ -146,7 +146,7 @@ func TestOnePrewriteKillsNoReplica(t *testing.T) {
 	}
 }
 
-// Each heartbeat rewrites the lock with its value, so these outgrow one turn's batch.
+// Each heartbeat rewrites the lock with its value, so these outgrow one iteration's batch.
 //
 //suite:real It reads a process's memory from /proc.
 func TestHeartbeatsOfALargeLockSurviveACrash(t *testing.T) {
