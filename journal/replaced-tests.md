@@ -613,7 +613,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestLargeCompressedRequestsTakeTurns` calls `finish` after the codec, and also checks what was decoded. | The wait has moved there ([unended-request](bugs/unended-request.md)). | As strict, says a second reader: the same two checks of waiting, and one more. The old test required a wait in the codec, which was the bug. |
+| `TestLargeCompressedRequestsNeedPermits` calls `finish` after the codec, and also checks what was decoded. | The wait has moved there ([unended-request](bugs/unended-request.md)). | As strict, says a second reader: the same two checks of waiting, and one more. The old test required a wait in the codec, which was the bug. |
 
 ## A change that came with the second reading of rebuild-unnamed-node
 

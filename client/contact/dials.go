@@ -69,12 +69,12 @@ func (w *Wallet) Crowding() time.Duration {
 // outwaitOwnLag waits for as long as this process is short of processors, as one that starts often
 // is. An answer may then lie unread, and asking elsewhere would only add to the work.
 func outwaitOwnLag(ctx context.Context) {
-	// A handshake takes several turns in the run queue.
-	const turns = 16
+	// A handshake takes several waits in the run queue.
+	const waits = 16
 	for ctx.Err() == nil {
 		began := time.Now()
 		runtime.Gosched()
-		wait := turns * time.Since(began)
+		wait := waits * time.Since(began)
 		if wait < hedgeAfter/4 {
 			return
 		}
@@ -85,7 +85,7 @@ func outwaitOwnLag(ctx context.Context) {
 	}
 }
 
-// beginDial takes the turn. The lock must be held.
+// beginDial takes the permit. The lock must be held.
 func (w *Wallet) beginDial() *dial {
 	d := &dial{beganAt: time.Now(), lateAt: time.Now().Add(hedgeAfter)}
 	w.dials = append(w.dials, d)
@@ -140,9 +140,9 @@ func (w *Wallet) noteProgress(d *dial, isHeard bool) {
 	}
 }
 
-// awaitContact returns an open connection, or else a turn to dial, or neither if the need has
+// awaitContact returns an open connection, or else a permit to dial, or neither if the need has
 // ended.
-func (w *Wallet) awaitContact(n *need) (open *contactConn, turn *dial) {
+func (w *Wallet) awaitContact(n *need) (open *contactConn, permit *dial) {
 	w.await(n.ctx, func() bool {
 		switch {
 		case w.takesForOld(w.entryOf(n.addr)):
@@ -151,15 +151,16 @@ func (w *Wallet) awaitContact(n *need) (open *contactConn, turn *dial) {
 		case len(w.contacts) > 0:
 			open = w.contacts[len(w.contacts)-1]
 		case !slices.ContainsFunc(w.dials, func(d *dial) bool { return !d.isLate }):
-			turn = w.beginDial()
+			permit = w.beginDial()
 		}
-		return open != nil || turn != nil
+		return open != nil || permit != nil
 	})
-	return open, turn
+	return open, permit
 }
 
-// connect returns a connection to addr, which may be open already. It ends the turn, if it has one.
-func (w *Wallet) connect(ctx context.Context, addr string, turn *dial) (c *contactConn, err error) {
+// connect returns a connection to addr, which may be open already. It ends the permit, if it has
+// one.
+func (w *Wallet) connect(ctx context.Context, addr string, permit *dial) (c *contactConn, err error) {
 	w.mu.Lock()
 	isThere := func(c *contactConn) bool { return c.addr == addr }
 	if i := slices.IndexFunc(w.contacts, isThere); i >= 0 {
@@ -168,13 +169,13 @@ func (w *Wallet) connect(ctx context.Context, addr string, turn *dial) (c *conta
 	w.mu.Unlock()
 	isNew := c == nil
 	if isNew {
-		c, err = w.shakeHands(ctx, addr, turn)
+		c, err = w.shakeHands(ctx, addr, permit)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if turn != nil {
-		turn.timer.Stop()
-		w.dials = slices.DeleteFunc(w.dials, func(d *dial) bool { return d == turn })
+	if permit != nil {
+		permit.timer.Stop()
+		w.dials = slices.DeleteFunc(w.dials, func(d *dial) bool { return d == permit })
 	}
 	if isNew && err == nil {
 		w.contacts = append(w.contacts, c)
@@ -210,7 +211,7 @@ func (c *heardConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (w *Wallet) shakeHands(ctx context.Context, addr string, turn *dial) (*contactConn, error) {
+func (w *Wallet) shakeHands(ctx context.Context, addr string, permit *dial) (*contactConn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -221,11 +222,11 @@ func (w *Wallet) shakeHands(ctx context.Context, addr string, turn *dial) (*cont
 	if err != nil {
 		return nil, err
 	}
-	w.noteProgress(turn, false)
+	w.noteProgress(permit, false)
 	isQueued := false
 	tcp = &heardConn{Conn: tcp, heard: func(first []byte) {
 		isQueued = bytes.HasPrefix(first, []byte(admission.QueuedAlert))
-		w.noteProgress(turn, true)
+		w.noteProgress(permit, true)
 	}}
 	c := &contactConn{addr: addr, own: new(tls.Certificate)}
 	conn, err := w.config.Secure(ctx, tcp, addr, w.tlsFor(c))

@@ -60,12 +60,12 @@ func (w *Wallet) need(n need) {
 	}
 	n.ctx, n.cancel = context.WithCancel(w.life)
 	w.needs[n.addr] = &n
-	var turn *dial
+	var permit *dial
 	if !n.asksItself && !n.isSpread && len(w.contacts)+len(w.dials) == 0 {
-		turn = w.beginDial()
+		permit = w.beginDial()
 	}
 	go func() {
-		err := w.meet(&n, turn)
+		err := w.meet(&n, permit)
 		w.mu.Lock()
 		w.settle(&n, err)
 		w.mu.Unlock()
@@ -101,24 +101,24 @@ func (e *entry) noteFailure(err error) {
 	e.retryAt = time.Now().Add(rand.N(pause))
 }
 
-// meet returns why a need has failed. Its result means nothing once the need has been met. The turn
-// is nil unless it has one already.
-func (w *Wallet) meet(n *need, turn *dial) error {
+// meet returns why a need has failed. Its result means nothing once the need has been met. The
+// permit is nil unless it has one already.
+func (w *Wallet) meet(n *need, permit *dial) error {
 	if n.isSpread {
 		pause, cancel := context.WithTimeout(n.ctx, n.pause+rand.N(w.config.Spread()+1))
 		<-pause.Done()
 		cancel()
 	}
-	if !n.asksItself && turn == nil {
+	if !n.asksItself && permit == nil {
 		var other *contactConn
-		other, turn = w.awaitContact(n)
+		other, permit = w.awaitContact(n)
 		if other != nil && other.addr != n.addr {
 			if err := w.ask(other, n); errors.Is(err, admission.ErrNotSpoken) {
 				return err
 			}
 		}
 	}
-	c, err := w.connect(n.ctx, n.addr, turn)
+	c, err := w.connect(n.ctx, n.addr, permit)
 	if err != nil {
 		return err
 	}

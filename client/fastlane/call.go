@@ -52,8 +52,8 @@ type Calls struct {
 	link    *Link
 	// tls is nil in plaintext.
 	tls *tls.ConnectionState
-	// turns has an element for each open call of RoundTripInTurn.
-	turns chan struct{}
+	// permits has an element for each open call of RoundTripInTurn.
+	permits chan struct{}
 
 	mu     sync.Mutex
 	serial uint64
@@ -83,7 +83,7 @@ func newCalls(s *Session) *Calls {
 	}
 	return &Calls{
 		session: s, tls: stateOf(s.conn), open: map[uint64]*openCall{},
-		turns: make(chan struct{}, maxCallsInTurn),
+		permits: make(chan struct{}, maxCallsInTurn),
 	}
 }
 
@@ -171,8 +171,8 @@ func (c *Calls) abandon(call *openCall) {
 // at once, so the frontend has room for the others.
 func (c *Calls) RoundTripInTurn(request *http.Request) (*http.Response, error) {
 	select {
-	case c.turns <- struct{}{}:
-		defer func() { <-c.turns }()
+	case c.permits <- struct{}{}:
+		defer func() { <-c.permits }()
 		return c.RoundTrip(request)
 	case <-request.Context().Done():
 		return nil, request.Context().Err()

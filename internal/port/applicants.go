@@ -48,13 +48,13 @@ func (a *applicants) enter(c *handshakeConn) error {
 	case a.places <- struct{}{}:
 		defer func() { <-a.places }()
 	case <-ctx.Done():
-		return errNoTurn
+		return errNoPermit
 	}
 	if c.hasHungUp() {
 		return errCallerLeft
 	}
 	if a.gate.Admit(ctx, workgate.Work{Class: workgate.Handshakes, Cost: handshakeCost}) != nil {
-		return errNoTurn
+		return errNoPermit
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func TestAnApplicantWaitsAtTheGateAndIsToldSo(t *testing.T) {
 		p.applicants.places <- struct{}{}
 	}
 	p.applicants.extraTime = timeToFinish // It may not wait at all.
-	if _, err := apply(0); !errors.Is(err, errNoTurn) {
+	if _, err := apply(0); !errors.Is(err, errNoPermit) {
 		t.Errorf("a handshake that finds no place ends with %v", err)
 	}
 }

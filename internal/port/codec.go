@@ -22,7 +22,7 @@ import (
 
 const (
 	// A request can be charged for what it has grown to only once it is decoded. So that thousands
-	// cannot grow at the same moment, those with an overhead above costlyBytes take turns, as do
+	// cannot grow at the same moment, those with an overhead above costlyBytes need permits, as do
 	// those that unpack to over smallUnpackedBytes.
 	costlyBytes      = 256 << 10
 	maxCostlyDecodes = 2
@@ -34,7 +34,7 @@ const (
 // limitedCodec is gRPC's own codec, but refuses a request that would be dangerous to decode.
 type limitedCodec struct {
 	encoding.CodecV2
-	turns chan struct{}
+	permits chan struct{}
 }
 
 func newLimitedCodec() limitedCodec {
@@ -96,15 +96,15 @@ func (c limitedCodec) finish(ctx context.Context, call meteredCall, request any)
 		call.decoded(request, 0)
 		return nil
 	}
-	var endTurn func()
+	var endPermit func()
 	defer func() {
-		if endTurn != nil {
-			endTurn()
+		if endPermit != nil {
+			endPermit()
 		}
 	}()
 	if isPacked(encoded) {
 		if unpackedSize(encoded) > smallUnpackedBytes {
-			endTurn, err = c.takeTurn(ctx)
+			endPermit, err = c.takePermit(ctx)
 			if err != nil {
 				return err
 			}
@@ -118,8 +118,8 @@ func (c limitedCodec) finish(ctx context.Context, call meteredCall, request any)
 	if err != nil {
 		return undecodable(err)
 	}
-	if endTurn == nil && overheadBytes > costlyBytes {
-		endTurn, err = c.takeTurn(ctx)
+	if endPermit == nil && overheadBytes > costlyBytes {
+		endPermit, err = c.takePermit(ctx)
 		if err != nil {
 			return err
 		}
@@ -136,15 +136,15 @@ func undecodable(err error) error {
 	return status.Errorf(codes.Internal, "grpc: failed to unmarshal the received message: %v", err)
 }
 
-// takeTurn lets only a few calls of each identity into the queue, so that none can make it long.
-func (c limitedCodec) takeTurn(ctx context.Context) (end func(), err error) {
+// takePermit lets only a few calls of each identity into the queue, so that none can make it long.
+func (c limitedCodec) takePermit(ctx context.Context) (end func(), err error) {
 	done, err := AcquireSlot(ctx, "decoding", maxCostlyDecodes)
 	if err != nil {
 		return nil, err
 	}
 	select {
-	case c.turns <- struct{}{}:
-		return func() { <-c.turns; done() }, nil
+	case c.permits <- struct{}{}:
+		return func() { <-c.permits; done() }, nil
 	case <-ctx.Done():
 		done()
 		return nil, status.FromContextError(ctx.Err()).Err()

@@ -50,9 +50,9 @@ func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err 
 	if !known {
 		found, _ = m.accounted.account.semaphores.LoadOrStore(work, make(chan struct{}, limit))
 	}
-	turns := found.(chan struct{})
+	permits := found.(chan struct{})
 	select {
-	case turns <- struct{}{}:
+	case permits <- struct{}{}:
 		// The call has a slot.
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
@@ -60,8 +60,8 @@ func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err 
 	// grpc-go ends the calls of a closed connection only when its reader next runs. Until then,
 	// their answers would pile up without being charged to anyone.
 	if m.accounted.isReleased() {
-		<-turns
+		<-permits
 		return nil, status.Error(codes.Unavailable, "the connection has been closed")
 	}
-	return func() { <-turns }, nil
+	return func() { <-permits }, nil
 }

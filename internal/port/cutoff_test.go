@@ -11,9 +11,9 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 )
 
-// beginAfter has a handshake find the only turn taken for some simulated time. It returns what its
-// caller was told, and how the wait ended. One that begins must then wait again, almost until its
-// deadline.
+// beginAfter has a handshake find the only permit taken for some simulated time. It returns what
+// its caller was told, and how the wait ended. One that begins must then wait again, almost until
+// its deadline.
 func beginAfter(t *testing.T, taken time.Duration) (told string, result error) {
 	listener, err := listenTCP("127.0.0.1:0")
 	if err != nil {
@@ -30,14 +30,14 @@ func beginAfter(t *testing.T, taken time.Duration) (told string, result error) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(*testing.T) {
-		conn := &handshakeConn{accountedConn: &accountedConn{TCPConn: tcp}, turns: newTurns(1)}
+		conn := &handshakeConn{accountedConn: &accountedConn{TCPConn: tcp}, permits: newPermits(1)}
 		conn.claim.deadline = time.Now().Add(setupTimeout)
-		_ = conn.turns.take(claim{})
-		time.AfterFunc(taken, conn.turns.release)
-		time.AfterFunc(setupTimeout-time.Millisecond, conn.turns.release)
+		_ = conn.permits.take(claim{})
+		time.AfterFunc(taken, conn.permits.release)
+		time.AfterFunc(setupTimeout-time.Millisecond, conn.permits.release)
 		result = conn.begin(nil)
 		if result == nil {
-			result = conn.takeTurn()
+			result = conn.takePermit()
 		}
 	})
 	tcp.Close()
@@ -51,7 +51,7 @@ func TestAHandshakeBeginsOnlyWithTimeToFinish(t *testing.T) {
 		t.Errorf("a timely handshake was told %q, and ended with %v", told, err)
 	}
 	told, err := beginAfter(t, cutOff+time.Millisecond)
-	if told != fastlane.BusyAlert || !errors.Is(err, errNoTurn) {
+	if told != fastlane.BusyAlert || !errors.Is(err, errNoPermit) {
 		t.Errorf("a late handshake was told %q, and ended with %v", told, err)
 	}
 }

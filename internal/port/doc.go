@@ -26,11 +26,11 @@
 //     httpmeter.go counts the bytes that arrive.
 //   - Concurrent calls of the costly methods (concurrency.go).
 //
-// A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a
+// A handshake has no identity yet. Handshakes therefore need permits to compute, so that a
 // flood of them delays new connections, and spares those that are open (handshake.go). The queue
-// for turns is bounded, and members have one of their own (turns.go). A member also lets gateways
-// in only as fast as it keeps a leader (intake.go), and those that come for their tickets wait at
-// the work gate (applicants.go).
+// for permits is bounded, and members have one of their own (permits.go). A member also lets
+// gateways in only as fast as it keeps a leader (intake.go), and those that come for their tickets
+// wait at the work gate (applicants.go).
 //
 // Without TLS, memory is bounded only for each connection, and the costly methods not at all.
 //

@@ -109,17 +109,17 @@ func TestACompressedFieldThatIsSentTwiceIsChargedInFull(t *testing.T) {
 }
 
 // Nobody is charged for a call that has ended, so it must not stay in the queue.
-func TestARequestStopsWaitingForItsTurnWhenItsCallEnds(t *testing.T) {
+func TestARequestStopsWaitingForItsPermitWhenItsCallEnds(t *testing.T) {
 	codec := newLimitedCodec()
 	for range maxCostlyDecodes {
-		codec.turns <- struct{}{}
+		codec.permits <- struct{}{}
 	}
 	request := new(pdpb.GetRegionRequest)
 	must(t, putOff(packBytes(secondField(1<<20)), request))
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	if err := codec.finish(ctx, meteredCall{}, request); err == nil {
-		t.Error("it was decoded without a turn")
+		t.Error("it was decoded without a permit")
 	}
 }
 

@@ -15,14 +15,14 @@ import (
 
 // A request of 16 KiB can unpack to 16 MiB. Left to itself, grpc-go would unpack those of all
 // streams at once, before any could be charged. So it is made to hand them to the codec as they
-// are. They then take turns, and each is charged at its full size (limitedCodec.finish).
+// are. They then need permits, and each is charged at its full size (limitedCodec.finish).
 
 const (
 	// gzipMagic begins every gzip file. No protocol buffer begins so, since it has no wire type 7.
 	gzipMagic = "\x1f\x8b"
 	// gzipSizeBytes end every gzip file, and say how long it is unpacked.
 	gzipSizeBytes = 4
-	// A request that unpacks to at most smallUnpackedBytes takes no turn. That is less than the
+	// A request that unpacks to at most smallUnpackedBytes takes no permit. That is less than the
 	// state of the decompressor.
 	smallUnpackedBytes = 32 << 10
 )

@@ -114,7 +114,7 @@ func TestCompressedRequestsCountAtTheirFullSize(t *testing.T) {
 	}
 }
 
-func TestLargeCompressedRequestsTakeTurns(t *testing.T) {
+func TestLargeCompressedRequestsNeedPermits(t *testing.T) {
 	codec := newLimitedCodec()
 	decode := func(bytes int) {
 		packed := pack(t, &healthRequest{Service: strings.Repeat("x", bytes)})
@@ -128,7 +128,7 @@ func TestLargeCompressedRequestsTakeTurns(t *testing.T) {
 		}
 	}
 	for range maxCostlyDecodes {
-		codec.turns <- struct{}{}
+		codec.permits <- struct{}{}
 	}
 	decode(100)
 	var isDecoded atomic.Bool
@@ -139,9 +139,9 @@ func TestLargeCompressedRequestsTakeTurns(t *testing.T) {
 	})
 	time.Sleep(200 * time.Millisecond)
 	if isDecoded.Load() {
-		t.Error("a large request did not wait for a turn")
+		t.Error("a large request did not wait for a permit")
 	}
-	<-codec.turns
+	<-codec.permits
 	large.Wait()
 }
 

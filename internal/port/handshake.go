@@ -33,7 +33,7 @@ var errCallerLeft = fmt.Errorf("the caller left before its turn: %w", io.EOF)
 // throughput. There are at least two, because one may hang while it reads the certificate's files.
 func maxHandshakes() int { return max(runtime.GOMAXPROCS(0), 2) }
 
-// handshakeConn makes a TLS handshake wait for a turn before it computes.
+// handshakeConn makes a TLS handshake wait for a permit before it computes.
 //
 // A handshake takes about a millisecond of processor time, and Go's scheduler is fair to
 // goroutines. If 1,500 handshakes were runnable, each step of Raft and each request on an open
@@ -41,22 +41,22 @@ func maxHandshakes() int { return max(runtime.GOMAXPROCS(0), 2) }
 // done, and their callers would start again, so that the process never recovered.
 //
 // A plain limit on concurrent handshakes would let a few silent callers block the port. So a
-// handshake has a turn only from the end of a read until its next read or write, and never while it
-// waits for the caller. The first turn is taken once the caller's hello has been parsed, which is
-// before any cryptography.
+// handshake has a permit only from the end of a read until its next read or write, and never while
+// it waits for the caller. The first permit is taken once the caller's hello has been parsed, which
+// is before any cryptography.
 type handshakeConn struct {
 	*accountedConn
-	// turns is nil once the handshake is over. Until then, one goroutine uses the connection.
-	turns   *turns
-	intake  *intake
-	claim   claim
-	hasTurn bool
+	// permits is nil once the handshake is over. Until then, one goroutine uses the connection.
+	permits   *permits
+	intake    *intake
+	claim     claim
+	hasPermit bool
 	// applicants is the port's.
 	applicants *applicants
 }
 
 // pacedTLS makes the handshakes of a configuration from trust.Identity.ServerTLS wait for their
-// first turn. It returns nil for nil.
+// first permit. It returns nil for nil.
 func pacedTLS(config *tls.Config) *tls.Config {
 	if config == nil {
 		return nil
@@ -75,7 +75,7 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 	if p.tls == nil {
 		return tcp, nil
 	}
-	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes, intake: p.intake}
+	paced := &handshakeConn{accountedConn: tcp, permits: p.handshakes, intake: p.intake}
 	paced.applicants = p.applicants
 	paced.claim.deadline = deadline
 	if from, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
@@ -83,15 +83,15 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 	}
 	conn := tls.Server(paced, p.tls)
 	err := conn.Handshake()
-	paced.endTurn()
-	paced.turns = nil
+	paced.endPermit()
+	paced.permits = nil
 	return conn, err
 }
 
-// begin waits for the first turn. It fails if the caller has left by then.
+// begin waits for the first permit. It fails if the caller has left by then.
 func (c *handshakeConn) begin(hints []string) error {
 	c.claim.isMember = slices.Contains(hints, memberHint)
-	c.turnstiles = turnstiles{} // The turns take their place, until the caller is known.
+	c.turnstiles = turnstiles{} // The permits take their place, until the caller is known.
 	deadline := c.claim.deadline
 	isApplicant := c.applicants != nil && slices.Contains(hints, admission.Hint)
 	if isApplicant {
@@ -107,7 +107,7 @@ func (c *handshakeConn) begin(hints []string) error {
 		err = c.intake.enter(c.claim.deadline)
 	}
 	if err == nil {
-		err = c.takeTurn()
+		err = c.takePermit()
 	}
 	if err != nil {
 		// crypto/tls would only tell the caller of an internal error. The caller may have left.
@@ -137,36 +137,36 @@ func (c *handshakeConn) hasHungUp() bool {
 }
 
 func (c *handshakeConn) Read(b []byte) (int, error) {
-	c.endTurn()
+	c.endPermit()
 	n, err := c.accountedConn.Read(b)
-	if c.turns == nil || !c.claim.hasBegun || err != nil {
+	if c.permits == nil || !c.claim.hasBegun || err != nil {
 		return n, err
 	}
-	if err := c.takeTurn(); err != nil {
+	if err := c.takePermit(); err != nil {
 		return 0, err
 	}
 	return n, nil
 }
 
 func (c *handshakeConn) Write(b []byte) (int, error) {
-	c.endTurn()
+	c.endPermit()
 	return c.accountedConn.Write(b)
 }
 
-func (c *handshakeConn) takeTurn() error {
-	err := c.turns.take(c.claim)
-	c.hasTurn = err == nil
+func (c *handshakeConn) takePermit() error {
+	err := c.permits.take(c.claim)
+	c.hasPermit = err == nil
 	// A goroutine that another has woken inherits its processor. A chain of handshakes would keep
 	// that from the global run queue for 10 ms.
 	runtime.Gosched()
-	c.turns.turnstile.Pass()
+	c.permits.turnstile.Pass()
 	return err
 }
 
-func (c *handshakeConn) endTurn() {
-	if c.hasTurn {
-		c.hasTurn = false
-		c.turns.release()
+func (c *handshakeConn) endPermit() {
+	if c.hasPermit {
+		c.hasPermit = false
+		c.permits.release()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // shakeHands connects a caller to a port that does not serve, and returns the result of the port's
-// side of the handshake. That waits for a turn for as long as timeout, and has no other deadline.
+// side of the handshake. That waits for a permit for as long as timeout, and has no other deadline.
 func shakeHands(t *testing.T, p *Port, caller *tls.Config, timeout time.Duration) <-chan error {
 	dialer := tls.Dialer{Config: caller}
 	go func() {
@@ -41,19 +41,19 @@ func acceptOne(t *testing.T, p *Port, timeout time.Duration) (*handshakeConn, <-
 	return &handshakeConn{accountedConn: &accountedConn{TCPConn: tcp}}, result
 }
 
-func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
+func TestAHandshakeNeedsAPermitOnlyToCompute(t *testing.T) {
 	ca := trusttest.New(t)
 	p, err := Listen("127.0.0.1:0", ca.Identity(trust.Member, "a"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer p.Close()
-	p.handshakes = newTurns(1)
+	p.handshakes = newPermits(1)
 	gateway := ca.Identity(trust.Gateway, "g1")
 
 	_ = p.handshakes.take(claim{})
-	if err := <-shakeHands(t, p, gateway.ClientTLS(), 0); !errors.Is(err, errNoTurn) {
-		t.Fatalf("a handshake did not wait for a turn, and ended with %v", err)
+	if err := <-shakeHands(t, p, gateway.ClientTLS(), 0); !errors.Is(err, errNoPermit) {
+		t.Fatalf("a handshake did not wait for a permit, and ended with %v", err)
 	}
 	p.handshakes.release()
 
@@ -74,7 +74,7 @@ func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
 		t.Fatalf("beside a caller that stalls, a handshake ended with %v", err)
 	}
 	if p.handshakes.take(claim{}) != nil {
-		t.Error("a handshake kept its turn")
+		t.Error("a handshake kept its permit")
 	}
 }
 
@@ -86,7 +86,7 @@ func TestAQueuedCallerThatHasLeftGetsNoHandshake(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer p.Close()
-		p.handshakes = newTurns(1)
+		p.handshakes = newPermits(1)
 		_ = p.handshakes.take(claim{})
 		ctx, leave := context.WithCancel(t.Context())
 		defer leave()
@@ -123,7 +123,7 @@ func TestACallerThatFindsTheQueueFullIsToldSo(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.Close()
-	p.handshakes = newTurns(0)
+	p.handshakes = newPermits(0)
 	go p.Serve()
 	dialer := Dialer{Machine: machine.Real(), Identity: ca.Identity(trust.Gateway, "g")}
 	if _, err := dialer.Dial(t.Context(), p.Addr().String()); !errors.Is(err, fastlane.ErrBusy) {

@@ -1,6 +1,6 @@
 package port
 
-// Turns keep handshakes from using up a member's processors, but not its network. A fleet that
+// Permits keep handshakes from using up a member's processors, but not its network. A fleet that
 // connects at once can fill a queue that lies ahead of the sockets, where the members' own packets
 // have no priority. They then lose their leader, or never find one, and the fleet tries again.
 //

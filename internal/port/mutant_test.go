@@ -6,11 +6,11 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-func TestHandshakesThatTakeNoTurnsAreCaught(t *testing.T) {
-	mutant.Caught(t, "./internal/port", "TestAHandshakeNeedsATurn", "did not wait for a turn",
+func TestHandshakesThatTakeNoPermitsAreCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/port", "TestAHandshakeNeedsAPermit", "did not wait for a permit",
 		mutant.Edit{
 			File: "internal/port/handshake.go",
-			Old:  "err := c.turns.take(c.claim)\n\tc.hasTurn = err == nil",
+			Old:  "err := c.permits.take(c.claim)\n\tc.hasPermit = err == nil",
 			New:  "var err error",
 		})
 }
@@ -20,10 +20,10 @@ func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
 		mutant.Caught(t, "./internal/port", run, says,
 			mutant.Edit{File: "internal/port/" + file, Old: old, New: edited})
 	}
-	caught("TestTurnsGoTo", "in the order", "turns.go",
+	caught("TestPermitsGoTo", "in the order", "permits.go",
 		"{&q.begun, &q.fresh}", "{&q.fresh, &q.begun}")
-	caught("TestTurnsGoTo", "in the order", "turns.go", "if t.wasMembers {", "if false {")
-	caught("TestAFullQueueRefuses", "ended with", "turns.go",
+	caught("TestPermitsGoTo", "in the order", "permits.go", "if t.wasMembers {", "if false {")
+	caught("TestAFullQueueRefuses", "ended with", "permits.go",
 		"if !queue.hasRoom(c.host, t.places) {", "if false {")
 	caught("TestACallerThatFinds", "was only told", "handshake.go",
 		"fastlane.BusyAlert)", "fastlane.BusyAlert[:0])")

@@ -10,7 +10,7 @@ import (
 )
 
 // A list that is compressed, and above the limit as sent or as unpacked, is unpacked as it is read.
-// That can take seconds, or as long as its sender likes. So it takes none of the turns that all
+// That can take seconds, or as long as its sender likes. So it takes none of the permits that all
 // identities share, and makes only its own identity's other such lists wait.
 
 const (

@@ -43,7 +43,7 @@ type Port struct {
 	tls   *tls.Config // Nil in plaintext.
 	conns *connTable
 	// handshakes says which TLS handshakes may compute. See handshakeConn.
-	handshakes *turns
+	handshakes *permits
 	// intake is nil unless PaceGateways has been called.
 	intake *intake
 	// applicants is nil unless GateApplicants has been called.
@@ -73,7 +73,7 @@ func Listen(addr string, id *trust.Identity) (*Port, error) {
 		tcp:           tcp,
 		tls:           pacedTLS(id.ServerTLS()),
 		conns:         newConnTable(id),
-		handshakes:    newTurns(maxHandshakes()),
+		handshakes:    newPermits(maxHandshakes()),
 		routes:        map[string]*listener{},
 		rejectionLogs: rate.Sometimes{First: 10, Interval: time.Second},
 		closed:        make(chan struct{}),

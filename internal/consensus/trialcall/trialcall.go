@@ -49,7 +49,7 @@ type Member interface {
 // Handler answers trial calls, each once awaitLocks has returned.
 func Handler(awaitLocks func()) http.Handler {
 	// Only one call at a time waits for the locks, so that a stuck one collects no goroutines.
-	turn := make(chan struct{}, 1)
+	permit := make(chan struct{}, 1)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !trust.CallerFrom(r.Context()).Is(trust.Member) {
 			http.Error(w, "a trial call takes the role member", http.StatusForbidden)
@@ -57,9 +57,9 @@ func Handler(awaitLocks func()) http.Handler {
 		}
 		_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, int64(len(padding))))
 		select {
-		case turn <- struct{}{}:
+		case permit <- struct{}{}:
 			awaitLocks()
-			<-turn
+			<-permit
 			_, _ = w.Write(padding)
 		case <-r.Context().Done():
 		}

@@ -14,21 +14,21 @@ type reclaimer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	// turn admits one compaction at a time. Pebble puts these before its own, and a queue of them
+	// permit admits one compaction at a time. Pebble puts these before its own, and a queue of them
 	// would hold up those that keep writes from stalling.
-	turn chan struct{}
+	permit chan struct{}
 }
 
 func newReclaimer() *reclaimer {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &reclaimer{ctx: ctx, cancel: cancel, turn: make(chan struct{}, 1)}
+	return &reclaimer{ctx: ctx, cancel: cancel, permit: make(chan struct{}, 1)}
 }
 
 // add does not wait. then is called once the compaction has ended, or failed.
 func (r *reclaimer) add(db *pebble.DB, s Span, then func()) {
 	r.running.Go(func() {
-		r.turn <- struct{}{}
-		defer func() { <-r.turn }()
+		r.permit <- struct{}{}
+		defer func() { <-r.permit }()
 		if r.ctx.Err() == nil {
 			_ = db.Compact(r.ctx, s.Lower, s.Upper, false)
 			then()

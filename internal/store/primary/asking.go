@@ -47,8 +47,8 @@ type askings struct {
 	Received sync.Map
 
 	mu sync.Mutex
-	// turns has an entry while a question about a range waits or is under way.
-	turns map[turnKey]*rangeTurns
+	// permits has an entry while a question about a range waits or is under way.
+	permits map[permitKey]*rangePermits
 }
 
 // questionID has a nonce for its number. The same question may have had another answer a moment
@@ -59,41 +59,41 @@ func newQuestionID(to uint64, question []byte, now time.Duration) questionID {
 	return questionID{to, nonce.New(now), xxhash.Sum64(question)}
 }
 
-// turnKey has the range 0 for all questions whose range is unknown.
-type turnKey struct{ to, region uint64 }
+// permitKey has the range 0 for all questions whose range is unknown.
+type permitKey struct{ to, region uint64 }
 
-type rangeTurns struct {
+type rangePermits struct {
 	places *semaphore.Weighted
 	users  int
 }
 
-// awaitTurn waits for one of a range's places. A wrong idea of the range can cost only time.
-func (s *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _ error) {
+// awaitPermit waits for one of a range's places. A wrong idea of the range can cost only time.
+func (s *askings) awaitPermit(ctx context.Context, key permitKey) (release func(), _ error) {
 	s.mu.Lock()
-	if s.turns == nil {
-		s.turns = map[turnKey]*rangeTurns{}
+	if s.permits == nil {
+		s.permits = map[permitKey]*rangePermits{}
 	}
-	turns := s.turns[key]
-	if turns == nil {
-		turns = &rangeTurns{places: semaphore.NewWeighted(MaxQuestions)}
-		s.turns[key] = turns
+	permits := s.permits[key]
+	if permits == nil {
+		permits = &rangePermits{places: semaphore.NewWeighted(MaxQuestions)}
+		s.permits[key] = permits
 	}
-	turns.users++
+	permits.users++
 	s.mu.Unlock()
 	leave := func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		turns.users--
-		if turns.users == 0 {
-			delete(s.turns, key)
+		permits.users--
+		if permits.users == 0 {
+			delete(s.permits, key)
 		}
 	}
-	if err := turns.places.Acquire(ctx, 1); err != nil {
+	if err := permits.places.Acquire(ctx, 1); err != nil {
 		leave()
 		return nil, err
 	}
 	return func() {
-		turns.places.Release(1)
+		permits.places.Release(1)
 		leave()
 	}, nil
 }
@@ -105,7 +105,7 @@ func (a *Asker) askByMessage(
 	if len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is too long") // The other node would close the link.
 	}
-	release, err := a.Askings.awaitTurn(ctx, turnKey{to, a.regionAt(ctx, position).GetId()})
+	release, err := a.Askings.awaitPermit(ctx, permitKey{to, a.regionAt(ctx, position).GetId()})
 	if err != nil {
 		return nil, err
 	}

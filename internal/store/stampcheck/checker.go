@@ -75,9 +75,9 @@ type Checker struct {
 	serial atomic.Uint64
 	// Fetches has room for MaxFetches.
 	Fetches chan struct{}
-	// turns has a channel for each peer that has asked for a fetch, with room for one question. A
+	// permits has a channel for each peer that has asked for a fetch, with room for one question. A
 	// peer that asks without end thus takes only one place in the line for fetches.
-	turns sync.Map
+	permits sync.Map
 	// warnSuperseded logs the first check that fails at a later grant.
 	warnSuperseded sync.Once
 }
@@ -150,11 +150,11 @@ func (c *Checker) Answer(
 	ctx context.Context, from uint64, question []byte,
 ) ([]byte, error) {
 	if len(question) == 0 {
-		stored, _ := c.turns.LoadOrStore(from, make(chan struct{}, 1))
-		turn := stored.(chan struct{})
+		stored, _ := c.permits.LoadOrStore(from, make(chan struct{}, 1))
+		permit := stored.(chan struct{})
 		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
+		case permit <- struct{}{}:
+			defer func() { <-permit }()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

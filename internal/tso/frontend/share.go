@@ -77,9 +77,9 @@ type tenant struct {
 	users, idleReviews int
 	// active is written once between two reviews, so the loops share its cache line only to read.
 	active atomic.Bool
-	// largeTurn and roomTurn each admit one waiter at a time, in order of arrival: the first to
+	// largePermit and roomPermit each admit one waiter at a time, in order of arrival: the first to
 	// awaitShare, and the second to awaitRoom.
-	largeTurn, roomTurn chan struct{}
+	largePermit, roomPermit chan struct{}
 	// tunnels has an element for each that is open.
 	tunnels chan struct{}
 	// tunnelRate limits how often one is opened.
@@ -113,13 +113,13 @@ func (ts *tenants) join(owner trust.Owner) *tenant {
 	t := ts.byOwner[owner]
 	if t == nil {
 		t = &tenant{
-			owner:      owner,
-			among:      ts,
-			bucket:     ts.joined % buckets,
-			largeTurn:  make(chan struct{}, 1),
-			roomTurn:   make(chan struct{}, 1),
-			tunnels:    make(chan struct{}, maxTunnels),
-			tunnelRate: rate.NewLimiter(tunnelsPerS, tunnelBurst),
+			owner:       owner,
+			among:       ts,
+			bucket:      ts.joined % buckets,
+			largePermit: make(chan struct{}, 1),
+			roomPermit:  make(chan struct{}, 1),
+			tunnels:     make(chan struct{}, maxTunnels),
+			tunnelRate:  rate.NewLimiter(tunnelsPerS, tunnelBurst),
 		}
 		ts.byOwner[owner] = t
 		ts.joined++
@@ -252,15 +252,15 @@ func (t *tenant) awaitRoom() {
 	if t.hasRoom() {
 		return
 	}
-	t.roomTurn <- struct{}{}
+	t.roomPermit <- struct{}{}
 	for t.handedOff.Load() > maxHandedOff {
 		time.Sleep(handoffPause)
 	}
-	<-t.roomTurn
+	<-t.roomPermit
 }
 
 func (t *tenant) hasRoom() bool {
-	return !t.among.contested.Load() || (len(t.roomTurn) == 0 && t.handedOff.Load() <= maxHandedOff)
+	return !t.among.contested.Load() || (len(t.roomPermit) == 0 && t.handedOff.Load() <= maxHandedOff)
 }
 
 // Stream takes timestamps for one stream of a stock client, within the share of its identity.
@@ -315,8 +315,8 @@ func (s *Stream) awaitShare(ctx context.Context, count uint32) error {
 		return nil
 	}
 	select {
-	case t.largeTurn <- struct{}{}:
-		defer func() { <-t.largeTurn }()
+	case t.largePermit <- struct{}{}:
+		defer func() { <-t.largePermit }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

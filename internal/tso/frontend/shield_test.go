@@ -36,7 +36,7 @@ func TestManyRelaysShareOneRateOfTunnels(t *testing.T) {
 		began := time.Now()
 		const tunnels = 1000
 		for range tunnels {
-			if err := fe.awaitTunnelTurn(t.Context(), fleet); err != nil {
+			if err := fe.awaitTunnelPermit(t.Context(), fleet); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -53,7 +53,7 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 	case <-ctx.Done():
 		return
 	}
-	if fe.awaitTunnelTurn(ctx, tenant) != nil {
+	if fe.awaitTunnelPermit(ctx, tenant) != nil {
 		return
 	}
 	addr := fe.drawMember()
@@ -75,7 +75,7 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 	_, _ = io.CopyN(caller, member, tunnelAnswerBytes)
 }
 
-func (fe *Frontend) awaitTunnelTurn(ctx context.Context, caller *tenant) error {
+func (fe *Frontend) awaitTunnelPermit(ctx context.Context, caller *tenant) error {
 	caller.tunnelRate.SetLimit(tunnelsPerS / rate.Limit(max(fe.Relays(), 1)))
 	return caller.tunnelRate.Wait(ctx)
 }

@@ -39,7 +39,7 @@ type asyncRequest struct {
 // for its share. Otherwise deliver is called once, and it must not block.
 func (s *Stream) Start(count uint32, deliver func(last timestamp.Timestamp, err error)) bool {
 	t := s.tenant
-	if !t.hasRoom() || (count > modestCount && len(t.largeTurn) > 0) {
+	if !t.hasRoom() || (count > modestCount && len(t.largePermit) > 0) {
 		return false
 	}
 	fe := s.frontend

@@ -15,38 +15,39 @@ const tooManyRemedy = "find out who opens so many connections, " +
 	"or start relays to take some of its gateways"
 
 var (
-	errNoTurn = errors.New(
+	errNoPermit = errors.New(
 		"more TLS handshakes are waiting than this machine can make in time: " + tooManyRemedy)
 	errQueueFull = errors.New("the queue of TLS handshakes is full: " + tooManyRemedy)
 )
 
-// placesPerTurn is how many new handshakes may wait for each turn. It is about two seconds of work.
-const placesPerTurn = 2048
+// placesPerPermit is how many new handshakes may wait for each permit. It is about two seconds of
+// work.
+const placesPerPermit = 2048
 
 // longQueue is more handshakes than wait together unless a fleet is connecting.
 const longQueue = 4
 
-// turns decides which TLS handshakes may compute. It is safe for concurrent use.
+// permits decides which TLS handshakes may compute. It is safe for concurrent use.
 //
 // Members and other callers have a queue each, and those alternate. A caller has proved nothing
-// yet, so one that falsely calls itself a member must not be able to take every turn.
-type turns struct {
+// yet, so one that falsely calls itself a member must not be able to take every permit.
+type permits struct {
 	// places bounds the new handshakes in each queue.
 	places int
-	// turnstile is passed at the start of each turn.
+	// turnstile is passed at the start of each permit.
 	turnstile *workgate.Turnstile
 
 	mu              sync.Mutex
 	free            int
-	members, others turnQueue
-	// wasMembers says that the last turn to be handed on went to the members' queue.
+	members, others permitQueue
+	// wasMembers says that the last permit to be handed on went to the members' queue.
 	wasMembers bool
 	// backlogAt is when a new handshake last found longQueue others waiting.
 	backlogAt workgate.Moment
 }
 
-// turnQueue has lists of channels, each of which is closed to give its handshake a turn.
-type turnQueue struct {
+// permitQueue has lists of channels, each of which is closed to give its handshake a permit.
+type permitQueue struct {
 	// Handshakes that have begun go first. Behind the new ones they would wait a second time, and
 	// the work that has gone into them would be lost if their callers gave up.
 	begun, fresh list.List
@@ -54,22 +55,22 @@ type turnQueue struct {
 	freshByHost map[netip.Addr]int
 }
 
-// claim describes a handshake that wants a turn.
+// claim describes a handshake that wants a permit.
 type claim struct {
 	host               netip.Addr
 	isMember, hasBegun bool
 	deadline           time.Time
 }
 
-func newTurns(count int) *turns {
-	t := &turns{places: count * placesPerTurn, free: count}
+func newPermits(count int) *permits {
+	t := &permits{places: count * placesPerPermit, free: count}
 	t.members.freshByHost = map[netip.Addr]int{}
 	t.others.freshByHost = map[netip.Addr]int{}
 	return t
 }
 
-// take waits for a turn. Unless it returns an error, release must follow.
-func (t *turns) take(c claim) error {
+// take waits for a permit. Unless it returns an error, release must follow.
+func (t *permits) take(c claim) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free > 0 {
@@ -105,20 +106,20 @@ func (t *turns) take(c claim) error {
 		return nil
 	default:
 		line.Remove(place)
-		return errNoTurn
+		return errNoPermit
 	}
 }
 
-// release hands a turn on to the next handshake.
-func (t *turns) release() {
+// release hands a permit on to the next handshake.
+func (t *permits) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	order := []*turnQueue{&t.members, &t.others}
+	order := []*permitQueue{&t.members, &t.others}
 	if t.wasMembers {
 		slices.Reverse(order)
 	}
 	for _, queue := range order {
-		if queue.giveTurn() {
+		if queue.givePermit() {
 			t.wasMembers = queue == &t.members
 			return
 		}
@@ -130,19 +131,19 @@ func (t *turns) release() {
 func (p *Port) BacklogAt() time.Time { return p.handshakes.backlogAt.Get() }
 
 // hasRoom keeps half of the places for hosts that have none, so that one host cannot take them all.
-func (q *turnQueue) hasRoom(host netip.Addr, places int) bool {
+func (q *permitQueue) hasRoom(host netip.Addr, places int) bool {
 	return q.fresh.Len() < places/2 || (q.fresh.Len() < places && q.freshByHost[host] == 0)
 }
 
-func (q *turnQueue) forget(host netip.Addr) {
+func (q *permitQueue) forget(host netip.Addr) {
 	q.freshByHost[host]--
 	if q.freshByHost[host] == 0 {
 		delete(q.freshByHost, host)
 	}
 }
 
-// giveTurn returns false if nobody waits.
-func (q *turnQueue) giveTurn() bool {
+// givePermit returns false if nobody waits.
+func (q *permitQueue) givePermit() bool {
 	for _, line := range []*list.List{&q.begun, &q.fresh} {
 		if line.Len() > 0 {
 			close(line.Remove(line.Front()).(chan struct{}))
