@@ -213,11 +213,11 @@ func (r *Router) hedge(
 		go r.lookUp(ctx, addr, query, nil, results)
 		return true
 	}
-	turn := 0
+	cursor := 0
 	sendNext := func() (sent bool) {
 		for range order {
-			addr := order[turn%len(order)]
-			turn++
+			addr := order[cursor%len(order)]
+			cursor++
 			if send(addr) {
 				return true
 			}
@@ -250,7 +250,7 @@ func (r *Router) hedge(
 		wait = sendDue()
 	} else {
 		pending[order[0]] = 1
-		turn = 1
+		cursor = 1
 		isHedge = true
 		sentAt = first.queuedAt
 		go r.lookUp(ctx, order[0], query, first, results)
@@ -294,7 +294,7 @@ func (r *Router) hedge(
 				// Every way ends at the same leader, and the first is the cheapest for it.
 				r.detours.noteRefusal()
 				if result.addr == r.lookupOrder.namedLeader() {
-					turn = max(slices.Index(order, result.addr), 0)
+					cursor = max(slices.Index(order, result.addr), 0)
 				}
 				pause = pauseAfterRefusal(pause, result.err)
 				next.Reset(r.retryBeat.until(pause))

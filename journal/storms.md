@@ -12,7 +12,7 @@ absence, and no capacity.
 
 ## Handshakes
 
-The port (`internal/port/turns.go`) gives begun handshakes their turns first, skips callers that have hung up, and refuses a new one
+The port (`internal/port/permits.go`) gives begun handshakes their turns first, skips callers that have hung up, and refuses a new one
 from a full queue before any cryptography. A member names itself in its hello, and gets a queue of its own. The gateway
 (`client/fastlane/redial.go`) waits 11 s, but reports the link as down after 1 s, as before. Its pause grows to 4 s while handshakes
 come to nothing.

@@ -160,7 +160,9 @@ func (w *Wallet) awaitContact(n *need) (open *contactConn, permit *dial) {
 
 // connect returns a connection to addr, which may be open already. It ends the permit, if it has
 // one.
-func (w *Wallet) connect(ctx context.Context, addr string, permit *dial) (c *contactConn, err error) {
+func (w *Wallet) connect(
+	ctx context.Context, addr string, permit *dial,
+) (c *contactConn, err error) {
 	w.mu.Lock()
 	isThere := func(c *contactConn) bool { return c.addr == addr }
 	if i := slices.IndexFunc(w.contacts, isThere); i >= 0 {

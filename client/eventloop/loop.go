@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// eventsPerTurn is the most sockets that are read, or timers fired, before other work gets a turn.
-// Each takes about 10 µs.
-const eventsPerTurn = 16
+// eventsPerIteration is the most sockets that are read, or timers fired, before other work gets a
+// turn. Each takes about 10 µs.
+const eventsPerIteration = 16
 
 // Loop is safe for concurrent use, and several goroutines may turn it at once. Its times are
 // measured from began, and zero stands for never.
@@ -45,7 +45,7 @@ type Seat struct {
 	index int32
 }
 
-// New returns a Loop that does nothing unless its owner calls Turn.
+// New returns a Loop that does nothing unless its owner calls RunOnce.
 func New() (*Loop, error) {
 	sockets, err := newSockets()
 	if err != nil {
@@ -59,14 +59,14 @@ func (l *Loop) start() {
 	l.timer = newTimer(l.timerFired)
 	go l.sockets.whenReadable(func() {
 		for events := l.read(); events > 0; events = l.read() {
-			if events == eventsPerTurn {
+			if events == eventsPerIteration {
 				runtime.Gosched() // The callers that have just been answered should run.
 			}
 		}
 	})
 }
 
-// Close does not wait for a turn that is under way.
+// Close does not wait for an iteration that is under way.
 func (l *Loop) Close() {
 	l.sockets.close()
 	l.mu.Lock()
@@ -182,7 +182,7 @@ func (l *Loop) timerFired() {
 	l.mu.Lock()
 	l.firings++
 	l.mu.Unlock()
-	if l.Turn() >= eventsPerTurn/2 {
+	if l.RunOnce() >= eventsPerIteration/2 {
 		// What a timer starts runs ahead of all other goroutines, which a backlog would starve.
 		runtime.Gosched()
 	}
@@ -195,14 +195,14 @@ func (l *Loop) timerFired() {
 	}
 }
 
-// Turn reads some sockets and fires some timers. It returns how many, and never blocks.
+// RunOnce reads some sockets and fires some timers. It returns how many, and never blocks.
 //
 // While answers queue, they come first. A batch that leaves late gathers more requests meanwhile,
 // whereas an answer that is read late holds up both its own requests and the next batch.
-func (l *Loop) Turn() (events int) {
+func (l *Loop) RunOnce() (events int) {
 	events = l.read()
-	timers := eventsPerTurn
-	if events == eventsPerTurn {
+	timers := eventsPerIteration
+	if events == eventsPerIteration {
 		timers = 1 // A flood of datagrams must not stop them altogether.
 	}
 	now := time.Since(l.began)
@@ -218,7 +218,7 @@ func (l *Loop) Turn() (events int) {
 }
 
 func (l *Loop) read() (events int) {
-	var buffer [eventsPerTurn]int32
+	var buffer [eventsPerIteration]int32
 	ready := l.sockets.readable(&buffer)
 	for _, index := range ready {
 		l.mu.Lock()

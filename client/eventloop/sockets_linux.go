@@ -42,12 +42,12 @@ func (s *sockets) control(operation, socket int, seat int32) error {
 }
 
 // readable returns the seats of some sockets that are, in the buffer.
-func (s *sockets) readable(buffer *[eventsPerTurn]int32) []int32 {
-	var events [eventsPerTurn]syscall.EpollEvent
+func (s *sockets) readable(buffer *[eventsPerIteration]int32) []int32 {
+	var events [eventsPerIteration]syscall.EpollEvent
 	s.mu.Lock()
 	// The call is raw because it does not block, so Go's scheduler need not hear of it.
 	n, _, errno := syscall.RawSyscall6(syscall.SYS_EPOLL_PWAIT, uintptr(s.fd),
-		uintptr(unsafe.Pointer(&events[0])), eventsPerTurn, 0, 0, 0)
+		uintptr(unsafe.Pointer(&events[0])), eventsPerIteration, 0, 0, 0)
 	s.mu.Unlock()
 	if errno != 0 {
 		return nil

@@ -35,13 +35,13 @@ func TestADatagramThatLiesBehindAnotherIsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l.Turn()
-	l.Turn()
+	l.RunOnce()
+	l.RunOnce()
 	if reads != 2 {
 		t.Error("the second datagram lies unread")
 	}
 	s.Leave()
-	if l.Turn() > 0 {
+	if l.RunOnce() > 0 {
 		t.Error("a socket is watched after its client has left")
 	}
 }
@@ -49,7 +49,7 @@ func TestADatagramThatLiesBehindAnotherIsRead(t *testing.T) {
 func TestAnswersThatQueueComeBeforeTimers(t *testing.T) {
 	l := newLoop(t)
 	wakes := 0
-	for range eventsPerTurn {
+	for range eventsPerIteration {
 		socket := socketWith(t, 1)
 		s, err := l.Join(socket, func() { syscall.Read(socket, []byte{0}) }, func() { wakes++ })
 		if err != nil {
@@ -57,12 +57,12 @@ func TestAnswersThatQueueComeBeforeTimers(t *testing.T) {
 		}
 		s.WakeAt(l.began, false)
 	}
-	l.Turn()
+	l.RunOnce()
 	if wakes != 1 {
 		t.Errorf("%d timers fired while answers queued", wakes)
 	}
-	l.Turn()
-	if wakes != eventsPerTurn {
+	l.RunOnce()
+	if wakes != eventsPerIteration {
 		t.Errorf("only %d timers have fired once the answers were read", wakes)
 	}
 }

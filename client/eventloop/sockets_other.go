@@ -13,7 +13,7 @@ func (*sockets) add(int, int32) error { return errors.New("only Linux can watch 
 
 func (*sockets) remove(int) {}
 
-func (*sockets) readable(*[eventsPerTurn]int32) []int32 { return nil }
+func (*sockets) readable(*[eventsPerIteration]int32) []int32 { return nil }
 
 func (*sockets) whenReadable(func()) {}
 

@@ -180,7 +180,7 @@ func (l *Leader) absorbReports() {
 		runtime.Gosched()
 		var followersLag, allFresh bool
 		l.ranges.with(func(m *rangemap.Map) {
-			worked += l.absorbTurn(m, first, time.Since(readyAt))
+			worked += l.absorbBatch(m, first, time.Since(readyAt))
 			followersLag = l.routes.FollowersLag()
 			allFresh = m.AllFresh()
 		})
@@ -201,11 +201,11 @@ func (l *Leader) absorbReports() {
 	}
 }
 
-// absorbTurn empties one inbox, and then others for as long as the caller has waited for the
+// absorbBatch empties one inbox, and then others for as long as the caller has waited for the
 // processor and the lock. So reports keep their share however many others queue for those. It
 // returns the time that it took.
-func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) time.Duration {
-	const longestTurn = 10 * time.Millisecond
+func (l *Leader) absorbBatch(m *rangemap.Map, s *Session, waited time.Duration) time.Duration {
+	const longestBatch = 10 * time.Millisecond
 	began := time.Now()
 	claims := &l.corroboration.claims
 	claims.isBatching = l.isFlooded()
@@ -217,7 +217,7 @@ func (l *Leader) absorbTurn(m *rangemap.Map, s *Session, waited time.Duration) t
 			}
 			l.reported.Add(uint64(len(reports)))
 		})
-		isOver := time.Since(began) >= min(waited, longestTurn)
+		isOver := time.Since(began) >= min(waited, longestBatch)
 		if isOver || len(l.reporting) == 0 || l.routes.FollowersLag() {
 			break
 		}

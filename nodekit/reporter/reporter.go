@@ -31,10 +31,10 @@ const (
 	// RetryTicks is how often a report that could not be made, or was rejected, is tried again.
 	RetryTicks = 2 * ticksPerSecond
 	// An unchanged range reports this rarely. PD, which has no fence to ask for reports with,
-	// expects them more often. A share of the ranges takes its turn every refreshTurnTicks.
-	refreshTicks     = 1800 * ticksPerSecond
-	pdRefreshTicks   = 60 * ticksPerSecond
-	refreshTurnTicks = 5 * ticksPerSecond
+	// expects them more often. A share of the ranges takes its turn every refreshShareTicks.
+	refreshTicks      = 1800 * ticksPerSecond
+	pdRefreshTicks    = 60 * ticksPerSecond
+	refreshShareTicks = 5 * ticksPerSecond
 
 	// maxAnswers bounds the answers that wait to be sent. The coordinator asks again for those that
 	// are dropped.
@@ -218,20 +218,20 @@ func (p *Reporter[R]) Tick() {
 	if now%RetryTicks == 0 {
 		p.queue.Retry()
 	}
-	if now%refreshTurnTicks == 0 {
-		p.refresh(uint64(now / refreshTurnTicks))
+	if now%refreshShareTicks == 0 {
+		p.refresh(uint64(now / refreshShareTicks))
 	}
 	p.advanceChecks()
 	p.tickDigest(now)
 }
 
-func (p *Reporter[R]) refresh(turn uint64) {
-	turns := uint64(refreshTicks / refreshTurnTicks)
+func (p *Reporter[R]) refresh(round uint64) {
+	shares := uint64(refreshTicks / refreshShareTicks)
 	if p.isUnderPD() {
-		turns = uint64(pdRefreshTicks / refreshTurnTicks)
+		shares = uint64(pdRefreshTicks / refreshShareTicks)
 	}
 	for id, r := range p.node.Led() {
-		if id%turns == turn%turns {
+		if id%shares == round%shares {
 			p.AddInBulk(r)
 		}
 	}

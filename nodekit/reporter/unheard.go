@@ -19,7 +19,7 @@ func (p *Reporter[R]) SetUnheard(list model.Unheard) {
 		p.addAll() // Their last reports call replicas down, and no later one would undo that.
 	}
 	// The list is repeated, in case a late one from an abandoned stream has replaced it.
-	if !u.isInUse || !list.SamePeers(u.list) || p.node.Now()%refreshTurnTicks == 0 {
+	if !u.isInUse || !list.SamePeers(u.list) || p.node.Now()%refreshShareTicks == 0 {
 		u.isDue = true
 		p.Wake()
 	}

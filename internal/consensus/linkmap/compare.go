@@ -104,9 +104,9 @@ func (m *Map) weighFrontends(
 			bySource[v.Source] += v.weight
 		}
 	}
-	// Each turn caps the heaviest source at maxRelayWeight. That lowers the total, which may lift
-	// the next source above the cap, so it is repeated. scale is the fraction that a source has
-	// lost.
+	// Each iteration caps the heaviest source at maxRelayWeight. That lowers the total, which may
+	// lift the next source above the cap, so it is repeated. scale is the fraction that a source
+	// has lost.
 	scale := map[string]float64{}
 	for range 8 {
 		heaviest := ""

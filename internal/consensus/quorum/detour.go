@@ -102,7 +102,7 @@ func (p *Poller[T]) chooseHelper(now time.Duration, c *Check[T], late bool) stri
 
 // rankedHelper takes in turn the members that still answer, nearest first. The last known leader
 // comes after the others, since it is of help only to a frontend that lacks a majority.
-func (p *Poller[T]) rankedHelper(now time.Duration, except string, turn int) string {
+func (p *Poller[T]) rankedHelper(now time.Duration, except string, nth int) string {
 	var room [maxLinks]*link
 	helpers := room[:0]
 	for _, l := range p.links {
@@ -121,7 +121,7 @@ func (p *Poller[T]) rankedHelper(now time.Duration, except string, turn int) str
 		return l.wait(now)
 	}
 	slices.SortStableFunc(helpers, func(a, b *link) int { return cmp.Compare(rank(a), rank(b)) })
-	return helpers[turn%len(helpers)].addr
+	return helpers[nth%len(helpers)].addr
 }
 
 // nearerHelper finds the way round a link that has been slow for so long that no check looks late.

@@ -42,9 +42,9 @@ func (h *holds) note(from *session, isRelay bool, serial uint64) {
 	}
 }
 
-// age is called in each turn of announce.
-func (h *holds) age(turn int) {
-	if turn%int(gc.TickEvery/announceEvery) != 0 {
+// age is called in each tick of announce.
+func (h *holds) age(tick int) {
+	if tick%int(gc.TickEvery/announceEvery) != 0 {
 		return
 	}
 	h.mu.Lock()

@@ -8,18 +8,18 @@ func TestMembersDoNotKeepEachOthersHoldsAlive(t *testing.T) {
 	a.holds.note(&session{mayBeGateway: true, source: "ann"}, false, 7)
 	a.holds.note(&session{source: "a storage node"}, false, 5)
 	const lapse = 40 * announceEvery
-	for turn := range 80 {
-		a.holds.age(turn)
-		b.holds.age(turn)
+	for tick := range 80 {
+		a.holds.age(tick)
+		b.holds.age(tick)
 		b.holds.note(&session{frontend: "a"}, false, uint64(a.holds.toPassOn(false)))
 		a.holds.note(&session{frontend: "b"}, false, uint64(b.holds.toPassOn(true)))
 		here := a.OldestHold(lapse)
 		there := b.OldestHold(lapse)
-		if turn < 40 && (here.Holder != "ann" || there.Timestamp != 7) {
-			t.Fatalf("in turn %d, the oldest holds are %v and %v", turn, here, there)
+		if tick < 40 && (here.Holder != "ann" || there.Timestamp != 7) {
+			t.Fatalf("in tick %d, the oldest holds are %v and %v", tick, here, there)
 		}
-		if turn > 60 && here.Older(there).Timestamp != 0 {
-			t.Fatalf("in turn %d, a dead gateway's hold has not lapsed", turn)
+		if tick > 60 && here.Older(there).Timestamp != 0 {
+			t.Fatalf("in tick %d, a dead gateway's hold has not lapsed", tick)
 		}
 	}
 }
@@ -31,9 +31,9 @@ func TestAHoldReachesTheLeaderOverARelayAndTwoFollowers(t *testing.T) {
 		serial := uint64(from.holds.toPassOn(to == &leader))
 		to.holds.note(&session{frontend: "any"}, from == &relay, serial)
 	}
-	for turn := range 100 {
+	for tick := range 100 {
 		for _, fe := range []*Frontend{&relay, &first, &second, &leader} {
-			fe.holds.age(turn)
+			fe.holds.age(tick)
 		}
 		tell(&relay, &first)
 		tell(&first, &second)
@@ -41,8 +41,8 @@ func TestAHoldReachesTheLeaderOverARelayAndTwoFollowers(t *testing.T) {
 		tell(&leader, &second)
 		tell(&second, &first)
 		held := leader.OldestHold(40 * announceEvery).Timestamp
-		if (turn < 40 && held != 7) || (turn > 80 && held != 0) {
-			t.Fatalf("in turn %d, the leader holds %d", turn, held)
+		if (tick < 40 && held != 7) || (tick > 80 && held != 0) {
+			t.Fatalf("in tick %d, the leader holds %d", tick, held)
 		}
 	}
 }

@@ -25,8 +25,8 @@ const (
 	// (docs/sizing.md).
 	maxHeardBytes = 32 << 10
 	// A loop that has not polled since its last check has its links checked only once in
-	// idleCheckTurns announcements.
-	idleCheckTurns = 8
+	// idleCheckTicks announcements.
+	idleCheckTicks = 8
 	// relayFlags are those that a relay may claim.
 	relayFlags = fastlane.IsOverloaded | fastlane.IsLogFailing |
 		fastlane.IsCertificateRefused | fastlane.IsThrottled
@@ -89,7 +89,7 @@ func (r *roster) encoded(features fastlane.Features) []byte {
 // listed returns the entries, which the caller must not change.
 func (r *roster) listed() []fastlane.Frontend { return r.published.Load().frontends }
 
-// noteAnnouncement lists a newcomer at once, and the others' news at the next turn of announce.
+// noteAnnouncement lists a newcomer at once, and the others' news at the next tick of announce.
 func (fe *Frontend) noteAnnouncement(s *session, frontend fastlane.Frontend, now time.Duration) {
 	r := &fe.roster
 	r.mu.Lock()
@@ -238,7 +238,7 @@ func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 	var meter meter
 	var fleet gateway.FleetPeak
 	defer sharer.Review(false)
-	for turn := 0; ; turn++ {
+	for tick := 0; ; tick++ {
 		now := fe.config.Machine.Now()
 		self := meter.read(fe, now)
 		fe.reviewLoops(sharer, &self)
@@ -259,11 +259,11 @@ func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 			fe.relayPollGap.Store(int64(relayPollGap(listed, fe.steering.LoopsInUse())))
 		}
 		fe.tenants.review(now, listed)
-		fe.holds.age(turn)
+		fe.holds.age(tick)
 		fe.reporter.noteLoad(self, listed)
 		for _, l := range fe.loops {
 			l.relink(ctx, members)
-			l.checkLinks(turn, self)
+			l.checkLinks(tick, self)
 		}
 		if !fe.awaitReview(ctx, sharer, ticker) {
 			return
@@ -273,12 +273,12 @@ func (fe *Frontend) announce(ctx context.Context, sharer *cores.Sharer) {
 
 // checkLinks announces the frontend over the first loop's links. The other loops' checks only keep
 // their sessions alive, so they carry nothing and get no roster back.
-func (l *loop) checkLinks(turn int, self fastlane.Frontend) {
+func (l *loop) checkLinks(tick int, self fastlane.Frontend) {
 	polled := l.counters.polled.Swap(false)
 	for _, link := range *l.links.Load() {
 		if l == l.frontend.loops[0] {
 			link.Announce(self)
-		} else if polled || turn%idleCheckTurns == 0 {
+		} else if polled || tick%idleCheckTicks == 0 {
 			link.Check(nil)
 		}
 	}

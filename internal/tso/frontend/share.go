@@ -260,7 +260,8 @@ func (t *tenant) awaitRoom() {
 }
 
 func (t *tenant) hasRoom() bool {
-	return !t.among.contested.Load() || (len(t.roomPermit) == 0 && t.handedOff.Load() <= maxHandedOff)
+	return !t.among.contested.Load() ||
+		(len(t.roomPermit) == 0 && t.handedOff.Load() <= maxHandedOff)
 }
 
 // Stream takes timestamps for one stream of a stock client, within the share of its identity.

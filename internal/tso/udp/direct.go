@@ -12,9 +12,9 @@ import (
 // direct is a Socket's use of AF_XDP.
 type direct struct {
 	port *xdp.Port
-	// number picks the queue for answers, and turn the queue that is read next.
-	number, turn int
-	out          *datagrams
+	// number picks the queue for answers, and nextQueue the queue that is read next.
+	number, nextQueue int
+	out               *datagrams
 }
 
 // UseXDP lets the socket read from a port, and answer through it. number differs between the
@@ -35,8 +35,8 @@ func (s *Socket) ReceiveXDP() (n int, waited time.Duration) {
 		n++
 	}
 	for tried := 0; tried < len(queues) && n < Burst; tried++ {
-		s.direct.turn = (s.direct.turn + 1) % len(queues)
-		waited = max(waited, queues[s.direct.turn].Receive(Burst-n, Elapsed, take))
+		s.direct.nextQueue = (s.direct.nextQueue + 1) % len(queues)
+		waited = max(waited, queues[s.direct.nextQueue].Receive(Burst-n, Elapsed, take))
 	}
 	return n, waited
 }

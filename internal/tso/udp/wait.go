@@ -103,9 +103,9 @@ func (w *Waiter) Worked() {
 // MaySpin says that the loop has had work lately, and has no CPU-bound neighbour on its core.
 func (w *Waiter) MaySpin() bool { return w.wokeAt < w.spinUntil && w.wokeAt >= w.restUntil }
 
-// Spin is one turn of spinning: it offers the core to other threads, and then sees what is ready
-// without blocking. Without the offer, spinning loops starved the Go runtime's own threads, and the
-// p99 was 9 to 13 ms (journal/busy-loops.md).
+// Spin is one iteration of spinning: it offers the core to other threads, and then sees what is
+// ready without blocking. Without the offer, spinning loops starved the Go runtime's own threads,
+// and the p99 was 9 to 13 ms (journal/busy-loops.md).
 func (w *Waiter) Spin() {
 	began := Elapsed()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)

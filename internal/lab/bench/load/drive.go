@@ -22,7 +22,7 @@ func (w *worker) drive() {
 	now := began
 	var idle time.Duration
 	for isIdle := false; now < began+minStint || (!isIdle && now < began+maxStint); {
-		isIdle = w.sendDue(now)+w.loop.Turn() == 0
+		isIdle = w.sendDue(now)+w.loop.RunOnce() == 0
 		before := now
 		now = time.Since(w.start)
 		if isIdle {
