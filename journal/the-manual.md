@@ -55,10 +55,11 @@ Shortening sentences had failed before, so we looked for what stood twice, and f
 | Why five faults cannot be detected | [undetectable](undetectable.md) |
 | The fast lane's optional parts: the roster's figures, the arithmetic of pacing, and self-reports | The `doc.go` of `client/fastlane` |
 | A stolen storage node's smaller nuisances | The `doc.go` of `internal/store` |
+| The test vectors for storage nodes | `nodekit/protocol/testdata`, as the fast lane's are in its own |
 | Rare cases of a recovery | The comment of package `internal/recovery` |
 | The tests of each promise, `--layout`, and the variants of the storage node's simulator | The READMEs of `internal/lab` and `internal/lab/sim` |
 | What holds before an upgrade from 0.1.1 is finalized | One paragraph of `docs/upgrading.md`, and not six pages |
 | The client's calls and errors, `conform`'s variables, the placement simulator's commands, and the API's paths | Dropped. `go doc`, `--help` and `routes.go` had them. |
 | Tuning figures under overload, and how notaries' seats are chosen | Dropped. They stand at their constants, and in the `doc.go` of `internal/seats`. |
 
-About 1,800 of the words that left were moved, and not saved. The model that cut the pages also judged what could go, and some asides went for good.
+About 1,900 of the words that left were moved, and not saved. The model that cut the pages also judged what could go, and some asides went for good.

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
-func TestThePageOnWritingANodeHasTheRightVectors(t *testing.T) {
+func TestTheVectorsForOtherNodesAreRight(t *testing.T) {
 	encode := func(message interface{ Marshal() ([]byte, error) }) string {
 		encoded, err := message.Marshal()
 		labtest.Must(t, err)
@@ -43,7 +43,7 @@ func TestThePageOnWritingANodeHasTheRightVectors(t *testing.T) {
 			{ID: 10, Node: 4}, {ID: 11, Node: 5, Learner: true, Pending: true},
 		},
 	}
-	page, err := os.ReadFile("../../../../docs/writing-a-node.md")
+	page, err := os.ReadFile("../../../../nodekit/protocol/testdata/vectors.md")
 	labtest.Must(t, err)
 	for name, want := range map[string]string{
 		"`RequestHeader`":           encode(header),
