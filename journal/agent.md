@@ -2,7 +2,7 @@
 
 Only Go gateways got through a frozen leader in tens of milliseconds, and nobody will port a client of 11,000 lines.
 `meridian agent` wraps that client, and speaks the fast lane's frames on a Unix socket to small clients in Java, Python and Rust.
-At 500 calls a second their stall is the Go client's, about 15 ms, but on a crowded machine the agent added 0.3 ms and not the 0.15 that was asked.
+At 500 calls a second their stall is the Go client's, about 15 ms, but the agent adds about 0.25 ms, and not the 0.15 that was asked.
 
 ## The problem
 
@@ -79,11 +79,27 @@ One caller made 500 calls a second. *Echo* is a round trip to `cat` on a Unix so
 | 3, the calmest | 0.29 | | 0.10 | 0.09 |
 | 4, of seven rounds | 0.44 | 0.29 | 0.24 | 0.11 |
 
-**The target of 0.15 ms was missed here,** where the two wakeups alone take 0.1. It has not been timed on an idle machine. Two changes were tried, and not kept:
+**The target of 0.15 ms was missed here,** where the two wakeups alone take 0.1. Two changes were tried, and not kept:
 
 - `GOMAXPROCS=1` gains 0.04 to 0.06 ms, since handing a goroutine over then wakes no second thread. But beside a flood of lookups the p99 was
   10.6 ms and not 4.3, and the route feed would share that one core too.
 - Calling the Go client on the connection's own goroutine gains 0.03 ms. A connection could then have only one request open.
+
+### On an idle machine
+
+These are the lowest and highest of three runs of one round each, at 2acfc622, on an EPYC VM of 32 cores that ran nothing else.
+
+| figure | load | Go | Java | Rust | Python |
+|---|---|---|---|---|---|
+| median | small | 0.30 to 0.35 | 0.56 to 0.61 | 0.55 to 0.61 | 0.75 to 0.89 |
+| median | large | 0.60 to 0.61 | 0.91 to 0.96 | 0.88 to 0.96 | 9.3 to 9.5 |
+| p99 | small | 0.69 to 0.77 | 1.06 to 1.20 | 1.07 to 1.24 | 1.40 to 1.58 |
+| p99 | large | 1.09 to 1.15 | 1.93 to 2.19 | 1.81 to 2.00 | 21 |
+| stall, agent killed and started | both | | 64 to 72 | 63 to 71 | 65 to 91 |
+
+We had guessed that the crowded machine made the agent miss its targets. **It misses them on an idle one too.** Rust's median is 0.21 to 0.26 ms above Go's, where the echo takes
+0.08 to 0.11, and the p99 is 1.5 to 2 times Go's. An idle virtual core is slow to wake. To meet 0.15 ms, one thread would have to read the callers and the cluster, and write the answers,
+with no goroutine between them. That was not built.
 
 ### Floods, rate and memory
 

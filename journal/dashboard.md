@@ -65,3 +65,10 @@ about 130.
 
 We did not compare the p99 wait at the peak load with the page open and closed, because that
 machine's noise was larger than any effect. [A later run](runs/a3ea655.md) did, without a browser.
+
+## Under TLS
+
+At d675d11a, a model opened the page in Chromium with an observer's certificate, imported as the manual says, beside a bank and 20 gateways. It searched for a key, killed a storage node
+and opened its tile, killed the member that served the page, and froze a second one for 7 s. The card followed, the tile named its ranges and then the end of their repair, the page moved
+twice with its search and a note, and it explained the time without a leader. **The count of gateways read 30 for 22** just after the outage: it sums the frontends' counts, and one that has
+moved is in two of them until its old report expires. `gateway list` counts each once.

@@ -82,3 +82,15 @@ The path of a read or a write has no new call. We did not time the bank.
 - It keeps no roll. [Keepers of their own](keepers.md) do.
 - Only its parts below are simulated. The upper layer has unit tests, mutants, and four tests against a real coordinator, whose engine replicates nothing.
   [The conformance test](conformance.md) runs one that does.
+
+## Against 0.2.0
+
+The library must not slow the reference node, and [a read now waits for longer](bugs/forgotten-commit.md). So 34cd99f6 and 2acfc622 ran alternately, three times each, on an idle EPYC VM of 32 cores.
+Each ran `meridian-lab dev --no-load --ranges 48`, and then `bench bank --accounts 20000 --duration 5s`. No balance was wrong.
+
+| tellers | 0.2.0: transfers a second | 2acfc622 | 0.2.0: median, ms | 2acfc622 |
+|---|---|---|---|---|
+| 256 | 584, 618, 613 | 705, 719, 758 | 81, 75, 71 | 68, 62, 64 |
+| 8 | 177, 198, 192 | 212, 219, 216 | 48, 42, 44 | 30, 29, 30 |
+
+So the whole is 10 to 24% faster. We did not find out which change gains that. The cores were not saturated, as they were when the read's wait cost 18% by itself.
