@@ -48,7 +48,7 @@ const (
 	relaysPause = 5 * time.Second
 	// relayMemory keeps a relay that the members no longer name. It may be restarting, just as the
 	// Router loses the members.
-	relayMemory = 10 * membersTimeout
+	relayMemory = 250 * time.Second
 	// maxRelays bounds what lists that come through relays can add.
 	maxRelays = 1024
 )

@@ -18,8 +18,9 @@ import (
 
 const (
 	feedFileName = "routes"
-	// saveEvery is ten minutes. The servers' log of changes usually reaches back much further.
-	saveEvery = 120 * feedQuiet
+	// saveEvery is the least time between two saves. The servers' log of changes usually reaches
+	// back much further.
+	saveEvery = 10 * time.Minute
 	// maxParsers share the work of a load, which is 0.3 s of one core for 4 million routes.
 	maxParsers = 4
 )

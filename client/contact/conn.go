@@ -15,9 +15,10 @@ import (
 const (
 	// AnswerTime is the longest that one frontend is waited for. It leaves room for an endorsement.
 	AnswerTime = 2 * revoked.EndorseTime
-	// linger is 20 ms. In a fleet's start, a write for each message cost the servers as much as all
-	// the admissions' cryptography (journal/fleet-start.md).
-	linger = AnswerTime / 150
+	// linger is how long a message waits for others to share its write. In a fleet's start, a write
+	// for each message cost the servers as much as all the admissions' cryptography
+	// (journal/fleet-start.md).
+	linger = 20 * time.Millisecond
 )
 
 // Writer sends messages for many goroutines. Those that come during a write share the next one.

@@ -17,22 +17,21 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
-	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 const (
 	// idleTime keeps a connection for the relays that a gateway chooses from its first roster.
-	idleTime = fastlane.RetryAfter
+	idleTime = time.Second
 	// A dial is late after hedgeAfter, or after minPatience once it has its TCP connection. When
 	// the server has been heard, it has half to all of queuedPatience, times the square of the
 	// number of dials. Two seeds that both have queues are hardly both lying.
-	hedgeAfter     = fastlane.RetryAfter / 4
+	hedgeAfter     = 250 * time.Millisecond
 	minPatience    = 2 * hedgeAfter
-	queuedPatience = fastlane.ConnectTime
+	queuedPatience = 4 * time.Second
 	// dialTime is above the 17 s for which a frontend keeps an applicant's handshake in its queue.
-	dialTime = 5 * fastlane.ConnectTime
+	dialTime = 20 * time.Second
 	// applyTime is for all answers to an application.
-	applyTime = 3 * fastlane.ConnectTime
+	applyTime = 12 * time.Second
 )
 
 // dial is a connection that is being opened. The Wallet's lock guards it.

@@ -9,13 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/ledgerline/meridian/client/batch"
 )
 
 // minProbeWait is the least time for which a probe or an Open is awaited. A frontend answers both
 // without a leader, so it need only outlast the queue in a busy frontend's socket.
-const minProbeWait = 2 * batch.ElectionTime
+const minProbeWait = 60 * time.Millisecond
 
 var (
 	errEnded = errors.New("the caller has ended the session")

@@ -18,9 +18,9 @@ const (
 	// maxRosterDelay. But a firewall may have forgotten it, and the frontend ends a session 15 s
 	// after the last Check that it has heard. So another is opened beside it after stuckAfter.
 	maxRosterDelay = 30 * time.Second
-	stuckAfter     = maxRosterDelay / 6
+	stuckAfter     = 5 * time.Second
 	// A connection beside a ticketed session is kept for idleConnectionTime after its last call.
-	idleConnectionTime = maxRosterDelay / 3
+	idleConnectionTime = 10 * time.Second
 	// While datagrams do not get through, one Ping in asidePingEvery is also sent from a new port.
 	asidePingEvery = 8
 )

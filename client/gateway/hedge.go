@@ -41,7 +41,7 @@ const (
 	// A frontend that paces has no time to spare, so it needs long to catch up after a pause.
 	// After one of 50 ms, requests waited for up to 150 ms (journal/spells.md), which is when the
 	// first retry after pacedPatience leaves.
-	pacedPatience = 4 * batch.ElectionTime
+	pacedPatience = 120 * time.Millisecond
 	// A wait beyond doubleAfter has outlasted an election, and is more likely a long queue. The
 	// gaps then double, or thousands of gateways would keep that queue long with their retries.
 	doubleAfter = 2 * batch.ElectionTime

@@ -32,7 +32,7 @@ const (
 	// EndorseTime is how long a member may look for an endorsement before it answers a poll.
 	EndorseTime = 1500 * time.Millisecond
 	// firstEndorsePause lets the other seeds answer first, which spares the signatures.
-	firstEndorsePause = retryPause / 4
+	firstEndorsePause = 250 * time.Millisecond
 )
 
 // ErrNoSecond is why a process believes no member yet.

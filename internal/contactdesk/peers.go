@@ -17,7 +17,7 @@ const (
 	// maxWaiting applications may wait for one other frontend. They are half a second of its work.
 	maxWaiting = 2048
 	// redialGap keeps a fleet's applications from each dialling a frontend that is down.
-	redialGap = contact.AnswerTime / 30
+	redialGap = 100 * time.Millisecond
 )
 
 // peers has a connection to each frontend for which applications have lately come.

@@ -17,7 +17,7 @@ const (
 	// applicantsAtGate is enough to use the gate's budget, and too few for it to refuse any.
 	applicantsAtGate = 16
 	// handshakeCost estimates the processor time for a connection, from accepting it to its end.
-	handshakeCost = 3 * workgate.AdmissionCost
+	handshakeCost = 750 * time.Microsecond
 )
 
 // applicants is the queue for the gate. It is first come, first served.

@@ -22,7 +22,7 @@ const (
 	lookahead = 4
 	// drainSlotEvery is how often a drain may use another quarter of a source's copy slots. It is
 	// about the time that a large copy takes.
-	drainSlotEvery = copyLasts * 5 / 2
+	drainSlotEvery = 10 * time.Second
 )
 
 // review brings one range's task up to date. It advances the range's move if there is one, and

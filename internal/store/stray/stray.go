@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -35,7 +36,7 @@ const (
 	Path = "/members"
 	// An outage of the members looks the same. It costs each node nodesAsked handshakes for each
 	// askEvery, and the members nothing.
-	askEvery   = 5 * coord.MaxRetryPause
+	askEvery   = 5 * time.Second
 	nodesAsked = 4
 
 	maxAnswerBytes = 8 << 10

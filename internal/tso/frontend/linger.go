@@ -27,7 +27,7 @@ const (
 	// The busiest windows should leave the loops room to work off spareWork within one linger, but
 	// no more than maxRoom of their capacity. That is about the queue at the start of a burst,
 	// which finds most gateways with no batch open.
-	spareWork = minRound * 3 / 4
+	spareWork = 750 * time.Microsecond
 	maxRoom   = 0.12
 	// A window is a few rounds, so that a burst of 50 ms fills two. The last second's are kept.
 	lingerWindow  = 16 * minRound

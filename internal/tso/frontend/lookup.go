@@ -22,7 +22,7 @@ const (
 	lookupKeyCost = 2 * time.Microsecond
 	// Errands need no TCP, and the more there are, the more share each wakeup. At this cost, the
 	// gate's least budget carries the target's bursts twice over (journal/linger-from-load.md).
-	errandCost = lookupCost / 3
+	errandCost = 6 * time.Microsecond
 	// A caller is told of a wait from noticeableWait on, which is well before it would hedge.
 	noticeableWait = 25 * time.Millisecond
 )

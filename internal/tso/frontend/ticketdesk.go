@@ -23,7 +23,7 @@ const (
 	// One identity may queue all but an eighth of the CheckIns.
 	maxOwnCheckIns = maxQueuedCheckIns - maxQueuedCheckIns/8
 	// checkInCost is for a session's rate limit. It lets a roster of 50 pages be read at once.
-	checkInCost = checkCost / 10
+	checkInCost = time.Millisecond
 )
 
 // ticketDesk answers the Opens and CheckIns, and sends Gone.
