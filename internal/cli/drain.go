@@ -13,10 +13,11 @@ import (
 	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // retireWait is four of a node's heartbeats, of which one tells it of its removal.
-const retireWait = 2 * time.Second
+const retireWait = 4 * protocol.HeartbeatInterval
 
 type drainCmd struct {
 	nodeChoice

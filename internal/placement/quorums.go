@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/meridian/internal/outage"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
 )
 
@@ -42,7 +41,7 @@ func (l *Leader) Quorums() (Quorums, error) {
 			}
 			id := uint64(n.ID)
 			q.Nodes[id] = QuorumNode{n.Labels["zone"], n.Labels["rack"], n.Maintenance}
-			isUp[id] = !n.Lost && l.now()-n.HeardAt < registry.AliveWithin
+			isUp[id] = !n.Lost && l.now()-n.HeardAt < rangemap.AliveWithin
 			if n.Totals.Replicas > 0 && l.hasSeats(l.nodes[n.ID]) {
 				owners = append(owners, id)
 			}

@@ -29,7 +29,7 @@ const (
 	// process, and a change of seats copies no data, so there is no reason to wait for a reboot.
 	notaryDeadAfter = 10 * time.Second
 	// seatsReviewInterval is half the interval of the heartbeats that carry each step of a change.
-	seatsReviewInterval = 250 * time.Millisecond
+	seatsReviewInterval = protocol.HeartbeatInterval / 2
 )
 
 // seatTable has a lock of its own, so that no lookup of a route waits for a review. It is never
@@ -235,7 +235,7 @@ func (l *Leader) asNotary(n *rangemap.Node) seats.Node {
 		notary.Health = seats.Dead
 	case n.State == rangemap.Draining:
 		notary.Health = seats.Leaving
-	case silence >= registry.AliveWithin || state.AcceptedAt == 0:
+	case silence >= rangemap.AliveWithin || state.AcceptedAt == 0:
 		notary.Health = seats.Quiet
 	}
 	return notary

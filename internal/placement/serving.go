@@ -16,8 +16,8 @@ import (
 // the ranges that they serve. This file keeps the latest lists, from which `meridian status`
 // decides whether each range is served, unavailable or unknown (P9).
 
-// EvidenceLifetime is how long a heartbeat counts as evidence. It is four heartbeat intervals.
-const EvidenceLifetime = 2 * time.Second
+// EvidenceLifetime is how long a heartbeat counts as evidence.
+const EvidenceLifetime = rangemap.AliveWithin
 
 // These bound the IDs that are kept from the heartbeats of one certificate's nodes, at 160 MiB in
 // all. Every node may have the same certificate, and after a power cut each lists all its replicas.

@@ -409,8 +409,8 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 	const stays = "it is not so that the old disk is set aside"
 	mutant.EachCaught(t, "internal/store", map[string]mutant.Mutant{
 		"TestAPeerThatWasAway": {
-			File: "link/mesh.go", Old: "-waitingSince > silenceLimit", New: "-waitingSince < 0",
-			Says: stays,
+			File: "link/mesh.go", Old: "-waitingSince > suspicion.DeadAfter",
+			New: "-waitingSince < 0", Says: stays,
 		},
 		"TestALeaderThatWasAway": {
 			File: "receive.go", Old: "case n.doubts(r, from.StoreId, m):", New: "case false:",

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	// silentAfter is six missed heartbeats of a reference storage node. The planner waits longer,
 	// because it moves data when it decides that a node is silent. An operator who asks whether the
 	// data is safe should be told at once.
-	silentAfter = 3 * time.Second
+	silentAfter = 6 * protocol.HeartbeatInterval
 )
 
 // RackOf names a node's rack, as ZONE/RACK if it has a zone. It is empty without a rack label.

@@ -25,9 +25,8 @@ const (
 	probesPerRound  = 32
 	// reprobeAfter is for a node that has answered. Its peers notice sooner if it stops doing so.
 	reprobeAfter = 5 * time.Minute
-	// A node is unreachable after failedProbes in a row, if it was never silent for heardWithin.
+	// A node is unreachable after failedProbes in a row, if its heartbeats went on meanwhile.
 	failedProbes = 3
-	heardWithin  = 2 * time.Second
 )
 
 // advertisement is one process's claim to be a node at an address.
@@ -57,7 +56,7 @@ func (b *addressBook) due(now time.Duration, nodes []placement.Node) (due []adve
 	found := map[advertisement]probeHistory{}
 	for _, n := range nodes {
 		ad := advertisement{n.ID, n.Addr, n.Holding.Incarnation.Run}
-		if ad.run == 0 || n.Silence > heardWithin {
+		if ad.run == 0 || n.Silence > rangemap.AliveWithin {
 			continue // TiKV has no incarnations, and answers no probe.
 		}
 		history, wasHeard := b.found[ad]

@@ -17,9 +17,6 @@ const (
 	// queuedHandedOver is how many tasks of each queue are passed on. They keep the node busy until
 	// the successor's scan has found more.
 	queuedHandedOver = 16
-	// A shorter silence than minHandedSilence is not passed on, since it may be just the time
-	// between two heartbeats of a healthy node.
-	minHandedSilence = 2 * time.Second
 )
 
 // A Handoff is what a planner has learned that neither the log nor the storage nodes can tell its
@@ -199,7 +196,8 @@ func (p *Planner) handOverNode(n *node) NodeHandoff {
 	}
 	h.SendsSlowlyFor = max(n.copySpeed.sent.slowUntil-p.now, 0)
 	h.ReceivesSlowlyFor = max(n.copySpeed.received.slowUntil-p.now, 0)
-	if silence := p.now - n.HeardAt; silence >= minHandedSilence {
+	// A shorter silence may be just the time between two heartbeats of a healthy node.
+	if silence := p.now - n.HeardAt; silence >= rangemap.AliveWithin {
 		h.Silence = silence
 	}
 	if n.State == rangemap.Draining && n.drainingSince != longAgo {

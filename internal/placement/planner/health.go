@@ -10,8 +10,6 @@ const (
 	// maxSilence is how long a node may go without a heartbeat and still count as present. TiKV
 	// sends one only every 10 s.
 	maxSilence = 15 * time.Second
-	// minOverdue is the shortest time without a heartbeat that can make a node overdue.
-	minOverdue = 2 * time.Second
 	// slowLasts is how long a node counts as slow after it last said so. Nodes that are all near
 	// the threshold cross it in turn, and would otherwise pass their leaders round every heartbeat.
 	slowLasts = 15 * time.Second
@@ -64,7 +62,7 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.heartbeatInterval = n.HeardAt - h.lastHeartbeatAt
 		h.lastHeartbeatAt = n.HeardAt
 	}
-	h.overdue = now-n.HeardAt > max(minOverdue, 3*h.heartbeatInterval)
+	h.overdue = now-n.HeardAt > max(rangemap.AliveWithin, 3*h.heartbeatInterval)
 	if n.Stats.Slow {
 		h.slowUntil = now + slowLasts
 	}

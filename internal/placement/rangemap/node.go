@@ -11,6 +11,9 @@ import (
 
 const maxNodeBytes = 1 << 60
 
+// AliveWithin is four missed heartbeats. A node that was heard more recently counts as alive.
+const AliveWithin = 2 * time.Second
+
 // State is what the operator wants of a node.
 type State string
 

@@ -29,12 +29,12 @@ func TestANewNodeMayNotShareALiveNodesName(t *testing.T) {
 func TestANodeReplacesItselfUnderItsOwnName(t *testing.T) {
 	l := newLife()
 	l.mustStart(t, namesake(1))
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	inPlace := namesake(2)
 	inPlace.Addr = namesake(1).Addr
 	inPlace.Replaces = 1
 	l.mustStart(t, inPlace)
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	l.mustStart(t, namesake(3)) // It has a new address as well as a new disk.
 }
 

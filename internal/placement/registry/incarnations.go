@@ -24,8 +24,6 @@ const (
 	// keptAddrs is how many of its past addresses a node's record has.
 	keptAddrs = 4
 
-	// AliveWithin is four missed heartbeats. A node that was heard more recently counts as alive.
-	AliveWithin = 2 * time.Second
 	// refusalShownFor is how long the last refusal of a rival process stays in a node's
 	// description. A process that is refused asks again about once a second.
 	refusalShownFor = 5 * time.Second
@@ -124,9 +122,10 @@ func (t *Table) incumbentAnswers(
 	return found.AtRecorded.MayBe(t.Cluster, uint64(j.ID)) || t.heardLately(m, j.ID)
 }
 
-// heardLately says whether a node has sent a heartbeat, or has registered, within AliveWithin.
+// heardLately says whether a node has sent a heartbeat, or has registered, within
+// rangemap.AliveWithin.
 func (t *Table) heardLately(m *rangemap.Map, id rangemap.NodeID) bool {
-	return t.Now()-max(m.Node(id).HeardAt, t.Nodes[id].grantedAt) < AliveWithin
+	return t.Now()-max(m.Node(id).HeardAt, t.Nodes[id].grantedAt) < rangemap.AliveWithin
 }
 
 // checkShares lets j have an address that only an earlier generation knew as the occupant's. The

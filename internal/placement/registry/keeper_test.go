@@ -25,7 +25,7 @@ func TestAKeeperIsNeverTakenForAStorageNodeOrForAnotherKeeper(t *testing.T) {
 	l.mustStart(t, starting(2, "b:1", 8))
 	refuse("is pushed aside by a copy", keeper(1, "c:1", 9))
 	refuse("that runs is pushed aside by an empty one", keeper(3, "a:1", 9))
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	refuse("becomes a storage node", starting(1, "a:1", 9))
 	refuse("displaces a storage node", keeper(3, "b:1", 9))
 	l.mustStart(t, keeper(3, "a:1", 9))

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -19,14 +20,14 @@ func TestAnEmptyNodeReplacesOneThatHadMovedAlsoAfterAFailover(t *testing.T) {
 func replaceMovedNode(t *testing.T, meanwhile func(*life)) {
 	l := newLife()
 	l.mustStart(t, starting(1, "a:1", 7))
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	moved := l.mustStart(t, starting(1, "b:1", 8))
 	stamp := incarnation.Stamp{Incarnation: moved.Incarnation, Writes: 5}
 	if _, err := l.TakeStamp(1, trust.Caller{}, stamp); err != nil {
 		t.Fatal(err)
 	}
 	l.commit(l.Arrived(1))
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	meanwhile(l)
 	empty := starting(2, "b:1", 9)
 	empty.Replaces = 1

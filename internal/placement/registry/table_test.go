@@ -70,7 +70,7 @@ func TestACloneWaitsUntilItsOriginalIsSilentAndThenFencesIt(t *testing.T) {
 	if _, err := l.start(clone, pdext.ProbeReply{}); err == nil {
 		t.Fatal("a clone pushes aside a process that was heard a moment ago")
 	}
-	l.now += AliveWithin
+	l.now += rangemap.AliveWithin
 	if _, err := l.start(clone, pdext.ProbeReply{Run: 7, Node: 1}); err == nil {
 		t.Fatal("a clone pushes aside a process that answers")
 	}
@@ -105,7 +105,7 @@ func TestADisplacedNodeMayReturnUntilItIsGivenUpForGood(t *testing.T) {
 					err)
 			}
 		}
-		l.now += AliveWithin
+		l.now += rangemap.AliveWithin
 	}
 	l.mustStart(t, starting(1, "a:1", 7))
 	expect("at first", Admitted)

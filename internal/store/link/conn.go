@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/suspicion"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -39,8 +40,8 @@ const (
 	// deadPathTimeout ends a connection for messages whose data the other machine does not
 	// acknowledge. Pings never fill the socket's buffer, so no write stalls. TCP would go on
 	// doubling its pauses, and stay silent for up to 2 minutes after a cut had healed. With this
-	// limit, no pause exceeds silenceLimit.
-	deadPathTimeout = 2 * silenceLimit
+	// limit, no pause exceeds suspicion.DeadAfter.
+	deadPathTimeout = 2 * suspicion.DeadAfter
 )
 
 // hello is the first frame from the node that dialled.

@@ -23,14 +23,13 @@ import (
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/suspicion"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
 	// PingInterval is how often Watch must be called.
 	PingInterval = time.Second
-	// silenceLimit is how long a node may be unheard before it is taken for dead.
-	silenceLimit = 3 * PingInterval
 	// startupTime is how long a node that has just registered has to make itself heard.
 	startupTime = 5 * time.Second
 	redialPause = 50 * time.Millisecond
@@ -206,7 +205,7 @@ func (m *Mesh) SetAddr(node uint64, addr string) {
 	p := m.peer(node)
 	now := m.Dialer.Machine.Now()
 	// A node that is being heard has said where it is, and the coordinator's list may be older.
-	if heard := p.inbound != nil && now-p.heardAt <= silenceLimit; !heard || addr == "" {
+	if heard := p.inbound != nil && now-p.heardAt <= suspicion.DeadAfter; !heard || addr == "" {
 		p.moveTo(addr)
 	}
 	p.heardAt = min(p.heardAt, now+startupTime)
@@ -307,7 +306,7 @@ func (m *Mesh) Silence(node uint64, now time.Duration) (time.Duration, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.peer(node)
-	return max(now-p.heardAt, 0), p.hungUp || now-p.heardAt > silenceLimit
+	return max(now-p.heardAt, 0), p.hungUp || now-p.heardAt > suspicion.DeadAfter
 }
 
 // Watch pings the nodes that are wanted, and answers those that watch this one.
@@ -570,7 +569,7 @@ func (m *Mesh) listen(ctx context.Context, s *Stream) error {
 		if errors.Is(err, errCutOff) {
 			continue
 		}
-		isResuming = isResuming || m.Dialer.Machine.Now()-waitingSince > silenceLimit
+		isResuming = isResuming || m.Dialer.Machine.Now()-waitingSince > suspicion.DeadAfter
 		if err == nil && kind == frameMessage {
 			if isResuming && m.Resumed != nil {
 				m.Resumed(ctx, p.id)

@@ -39,11 +39,12 @@ const (
 	maxExtraPatience = 1500 * time.Millisecond
 	// memory is the time constant with which a slow answer is forgotten.
 	memory = 30 * time.Second
-	// deadAfter is the link's own limit. An answer that takes longer is a return, and not slowness.
-	deadAfter = 3 * time.Second
+	// DeadAfter is how long a link leaves a node unheard before it takes it for dead. An answer
+	// that takes longer is a return, and not slowness.
+	DeadAfter = 3 * time.Second
 	// overdueAfter leaves a challenge the other half, so that a hung peer is found as soon as a
 	// dead one.
-	overdueAfter = deadAfter / 2
+	overdueAfter = DeadAfter / 2
 	// A challenge may be lost. It is repeated after half of its age, within these bounds.
 	minRepeat = 200 * time.Millisecond
 	maxRepeat = time.Second
@@ -88,7 +89,7 @@ func (d *Detector) Hear(node uint64, serves bool) {
 	if !serves {
 		return
 	}
-	if took := d.now - p.challengedAt; p.isChallenged && took < deadAfter {
+	if took := d.now - p.challengedAt; p.isChallenged && took < DeadAfter {
 		p.slowest = max(p.slowest, took)
 	}
 	p.isChallenged = false
@@ -124,9 +125,9 @@ func (d *Detector) Tick(
 			continue
 		}
 		age := d.now - p.challengedAt
-		patience := min(max(minPatience, slack*p.slowest), deadAfter)
+		patience := min(max(minPatience, slack*p.slowest), DeadAfter)
 		p.isSuspect = p.isSuspect || age > patience+min(extra, maxExtraPatience)
-		p.isHung = p.isHung || min(age+overdueAfter, d.now-p.loopAt) > deadAfter+extra
+		p.isHung = p.isHung || min(age+overdueAfter, d.now-p.loopAt) > DeadAfter+extra
 		if d.now >= p.repeatAt {
 			p.repeatAt = d.now + min(max(age/2, minRepeat), maxRepeat)
 			toChallenge = append(toChallenge, node)

@@ -20,7 +20,7 @@ func (d *Detector) patience() (waited time.Duration) {
 	for d.Doubt(1); !d.IsSuspect(1); waited += tick {
 		d.pass(tick)
 	}
-	d.pass(deadAfter)
+	d.pass(DeadAfter)
 	d.Hear(1, true)
 	return waited - tick
 }
@@ -69,7 +69,7 @@ func TestAPeerWhoseLoopIsHeardIsOnlyASuspect(t *testing.T) {
 	if !d.IsSuspect(1) || d.IsHung(1) {
 		t.Errorf("it is a suspect: %v, and hung: %v", d.IsSuspect(1), d.IsHung(1))
 	}
-	d.pass(deadAfter)
+	d.pass(DeadAfter)
 	if !d.IsHung(1) {
 		t.Error("a silent loop is not taken for hung")
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/protocol"
@@ -78,7 +78,7 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 	}
 	checkThatANodeJoins("first", "a node claimed the highest IDs")
 
-	time.Sleep(registry.AliveWithin) // A name is shared only with a silent node.
+	time.Sleep(rangemap.AliveWithin) // A name is shared only with a silent node.
 	var refusal string
 	for id := uint64(2000); id < 4100 && refusal == ""; id++ {
 		refusal = register(rogue, id, 0)

@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/placement/registry"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
@@ -44,7 +44,7 @@ func registerNodes(
 		}
 		ids = append(ids, id)
 		if len(ids) == 1 {
-			time.Sleep(registry.AliveWithin) // A name is shared only with a silent node.
+			time.Sleep(rangemap.AliveWithin) // A name is shared only with a silent node.
 		}
 	}
 	return ids
