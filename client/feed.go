@@ -22,11 +22,6 @@ const (
 	feedPause = 450 * time.Millisecond
 	// feedQuiet is how long a poll waits while no route changes.
 	feedQuiet = 5 * time.Second
-	// feedTimeout is above the waits for a stalled server's refusal, and at a busy one's gate.
-	feedTimeout = 5 * time.Second
-	// The pauses after failures double between these bounds.
-	minFeedRetry = 20 * time.Millisecond
-	maxFeedRetry = 2 * time.Second
 
 	// minRouteMemory has room for the blocks above the pages.
 	minRouteMemory = 1 << 20
@@ -164,18 +159,18 @@ func (c *Client) startFeed(life context.Context, r *Router) {
 
 func (f *feed) run(ctx context.Context, follower *routefeed.Follower) {
 	markLoaded := sync.OnceFunc(func() { close(f.loaded) })
-	for retry := minFeedRetry; ; {
+	for retry := routefeed.MinRetry; ; {
 		err := f.catchUp(ctx, follower)
 		f.update(func(s *FeedStats) { s.Err = err })
 		pause := feedPause
 		switch {
 		case err != nil:
 			pause = jitter(retry)
-			retry = min(2*retry, maxFeedRetry)
+			retry = min(2*retry, routefeed.MaxRetry)
 		case follower.Fetch() != nil:
 			pause = 0
 		default:
-			retry = minFeedRetry
+			retry = routefeed.MinRetry
 			if f.file != nil {
 				saveErr := f.file.saveIfDue(follower.Edition())
 				f.update(func(s *FeedStats) { s.SaveErr = saveErr })
@@ -199,7 +194,7 @@ func (f *feed) catchUp(ctx context.Context, follower *routefeed.Follower) error 
 	}
 	mayWait := follower.Fetch() == nil && !f.cache.needsEdition()
 	f.cache.beginPoll()
-	dating, cancel := context.WithTimeout(ctx, feedTimeout)
+	dating, cancel := context.WithTimeout(ctx, routefeed.CallTimeout)
 	after, err := f.oracle.Timestamp(dating)
 	cancel()
 	if err != nil {
@@ -239,7 +234,7 @@ func (f *feed) takeSaved(follower *routefeed.Follower) {
 	select {
 	case saved := <-f.saved:
 		follower.UseSaved(saved)
-	case <-time.After(feedTimeout):
+	case <-time.After(routefeed.CallTimeout):
 	}
 	f.saved = nil
 }
@@ -249,7 +244,7 @@ func (f *feed) takeSaved(follower *routefeed.Follower) {
 func (f *feed) ask(
 	ctx context.Context, source feedSource, follower *routefeed.Follower, q *routefeed.Request,
 ) error {
-	timeout := feedTimeout
+	timeout := routefeed.CallTimeout
 	if q.QuietUntil != 0 {
 		timeout += feedQuiet
 	}

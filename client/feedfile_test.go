@@ -15,7 +15,7 @@ func TestTheFeedWaitsOnlyOnceForAFileOnADiskThatHangs(t *testing.T) {
 		began := time.Now()
 		f.takeSaved(follower)
 		f.takeSaved(follower)
-		if waited := time.Since(began); waited != feedTimeout {
+		if waited := time.Since(began); waited != routefeed.CallTimeout {
 			t.Errorf("it has waited for %v", waited)
 		}
 	})

@@ -122,7 +122,7 @@ func (s *feedSources) choose() (feedSource, error) {
 func (s *feedSources) leave(source feedSource, why error) {
 	s.current = ""
 	if errors.Is(why, context.DeadlineExceeded) {
-		s.missedAt = time.Now().Add(-feedTimeout)
+		s.missedAt = time.Now().Add(-routefeed.CallTimeout)
 	}
 	if source.mustProve || !errors.Is(why, routefeed.ErrBusy) {
 		s.shun(source)

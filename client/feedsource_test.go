@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/client/routefeed"
 	"github.com/ledgerline/meridian/client/statement"
 )
 
@@ -129,7 +130,7 @@ func TestTheFeedPassesOverServersThatHaveBeenSilentSinceItFailed(t *testing.T) {
 			}
 		}}
 		first, _ := sources.choose()
-		time.Sleep(feedQuiet + feedTimeout)
+		time.Sleep(feedQuiet + routefeed.CallTimeout)
 		sources.leave(first, context.DeadlineExceeded)
 		for range 10 {
 			if source, _ := sources.choose(); !source.isLeader {

@@ -85,15 +85,15 @@ func TestListedAddressesDelayRelaysOnlyBriefly(t *testing.T) {
 		go func() {
 			for i := range maxWatched {
 				w.Add(fmt.Sprint("invented:", i))
-				time.Sleep(silentWait / 2)
+				time.Sleep(SilentWait / 2)
 			}
 		}()
 		began := time.Now()
-		if err := w.AwaitFirstPolls(t.Context()); err != nil || time.Since(began) != 3*silentWait {
+		if err := w.AwaitFirstPolls(t.Context()); err != nil || time.Since(began) != 3*SilentWait {
 			t.Errorf("a relay waits for %v, and gets the error %v", time.Since(began), err)
 		}
 		_ = w.AwaitSurvey(t.Context()) // It fails only if the context ends.
-		if waited := time.Since(began); waited < maxWatched*silentWait/2 {
+		if waited := time.Since(began); waited < maxWatched*SilentWait/2 {
 			t.Errorf("a member waits for only %v", waited)
 		}
 	})

@@ -4,8 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// These are for the owner of a Follower, whether it is a gateway or a server.
+const (
+	// CallTimeout is above the waits for a stalled server's refusal, and at a busy one's gate.
+	CallTimeout = 5 * time.Second
+	// The pauses after failures double between these bounds.
+	MinRetry = 20 * time.Millisecond
+	MaxRetry = 2 * time.Second
 )
 
 // maxPatchedBytes bounds the blocks that are made from one answer's patches. A relay could

@@ -13,6 +13,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/turn"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 	// lockLife is how long the locks of a client that has died hold up others. A commit that takes
 	// longer renews its primary lock after each renewalInterval.
-	lockLife        = 3 * time.Second
+	lockLife        = turn.MaxLife
 	renewalInterval = time.Second
 	// rollbackWait is how long a failed Commit waits for its locks to go, so that the caller's next
 	// try does not meet them.

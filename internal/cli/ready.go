@@ -18,7 +18,6 @@ import (
 const (
 	// readyAttemptTimeout bounds one request to /readyz.
 	readyAttemptTimeout = 3 * time.Second
-	readyRetryInterval  = 200 * time.Millisecond
 	maxReadyAnswerBytes = 4096
 )
 
@@ -61,7 +60,7 @@ func (c readyCmd) Run(ctx context.Context, m *machine.Machine) error {
 			fmt.Println(c.Process, "is ready.")
 			return nil
 		}
-		if time.Now().After(deadline) || !machine.Sleep(ctx, readyRetryInterval) {
+		if time.Now().After(deadline) || !machine.Sleep(ctx, watchEvery) {
 			return cmdline.Unavailable(fmt.Errorf("%s is not ready: %w", c.Process, err))
 		}
 	}

@@ -27,7 +27,7 @@ var sizes = map[string]int{
 	"internal/placement/planner.Planner": 277,
 	"internal/placement.Leader":          175,
 
-	namedDurations: 699,
+	namedDurations: 687,
 }
 
 // notProduct are the directories of tests, tools and examples.

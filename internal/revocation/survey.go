@@ -10,15 +10,11 @@ import (
 	"crypto/x509"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
-
-// surveyTime is how long a silent address can delay a command, if the others do not suffice.
-const surveyTime = 2 * time.Second
 
 // Survey is what a command has heard about revocations from the members at its addresses.
 type Survey struct {
@@ -55,7 +51,7 @@ func StartSurvey(
 	}
 	s.Watcher = revoked.Watch(ctx, s.tally, home, dial, true)
 
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	ctx, cancel := context.WithTimeout(ctx, revoked.SilentWait)
 	defer cancel()
 	_ = s.AwaitSurvey(ctx) // The command goes on with what it has heard.
 	// A thief and an honest member accuse each other, and only a third can clear the honest one.

@@ -42,9 +42,9 @@ const (
 	// reviewInterval is the time between races while calls keep coming and none is late. These
 	// races find a direct link again after it has healed.
 	reviewInterval = time.Second
-	// maxPathWait is how long a call waits for any path. It is within a stock client's deadline of
-	// 3 s.
-	maxPathWait = 2 * time.Second
+	// stockPatience is how long a call waits for any path, or for the members' ruling. It is within
+	// a stock client's deadline of 3 s.
+	stockPatience = 2 * time.Second
 )
 
 var (
@@ -102,7 +102,7 @@ type pathFinder struct {
 }
 
 // do runs call on the current path. call returns true if it got the leader's answer. If it did not,
-// and is repeatable, do runs it again on each path that answers a race, for up to maxPathWait.
+// and is repeatable, do runs it again on each path that answers a race, for up to stockPatience.
 func (f *pathFinder) do(
 	ctx context.Context, repeatable bool, call func(ctx context.Context, addr string) bool,
 ) error {
@@ -129,7 +129,7 @@ func (f *pathFinder) do(
 			f.race()
 			return errPathLost
 		}
-		if ctx.Err() != nil || time.Since(began) > maxPathWait {
+		if ctx.Err() != nil || time.Since(began) > stockPatience {
 			return errors.Join(ctx.Err(), errNoPath)
 		}
 		f.turnstile.Pass()
@@ -151,7 +151,7 @@ func (f *pathFinder) attempt(
 			if !f.hasJustAnswered() {
 				f.race()
 			}
-			if f.silentFor(began) > maxPathWait {
+			if f.silentFor(began) > stockPatience {
 				cancel()
 			}
 			time.Sleep(racePause(began))
@@ -210,7 +210,7 @@ func (f *pathFinder) await(
 		if usable {
 			return p, nil
 		}
-		if time.Since(began) > maxPathWait {
+		if time.Since(began) > stockPatience {
 			return nil, errNoPath
 		}
 		select {

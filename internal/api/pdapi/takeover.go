@@ -9,10 +9,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement"
 )
-
-// longPollTimeout is how long a storage node's long poll waits for this member to lead.
-const longPollTimeout = 20 * time.Second
 
 const (
 	// Each storage node that turns to a new leader costs it a stream, a digest and a heartbeat.
@@ -45,7 +43,7 @@ func (w *announcer) nextDelay(now time.Time) time.Duration {
 func (s *Server) awaitLeading(
 	ctx context.Context, known leadership.Fence,
 ) *pdpb.GetMembersResponse {
-	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, placement.LongPollTime)
 	defer cancel()
 	leader, err := s.Etcd.Service.AwaitLeading(ctx, known)
 	if err == nil && s.Member.Frontend().Busy() {

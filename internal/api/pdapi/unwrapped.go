@@ -41,8 +41,6 @@ const (
 	// rulingInterval is the least time between two rounds of questions to the members. It lets a
 	// change of the setting reach every frontend within a second.
 	rulingInterval = 250 * time.Millisecond
-	// rulingTimeout bounds a question, and is within a stock client's deadline of 3 s.
-	rulingTimeout = 2 * time.Second
 )
 
 var (
@@ -189,7 +187,7 @@ func (g *UnwrappedGuard) refresh() {
 	}
 	for _, addr := range g.members() {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), rulingTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), stockPatience)
 			defer cancel()
 			if r, ok := g.ask(g.uses.tell(ctx), addr); ok {
 				g.note(addr, r)
@@ -217,7 +215,7 @@ func (g *UnwrappedGuard) awaitAdmission(ctx context.Context) error {
 		g.refresh()
 		select {
 		case <-g.known:
-		case <-time.After(rulingTimeout):
+		case <-time.After(stockPatience):
 			return errNoRuling
 		}
 	}

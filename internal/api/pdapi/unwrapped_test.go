@@ -70,6 +70,6 @@ func TestARelayFollowsTheNewestRulingThatItHasHeard(t *testing.T) {
 			}
 		}
 		cancel()
-		time.Sleep(2 * rulingTimeout) // The last questions end.
+		time.Sleep(2 * stockPatience) // The last questions end.
 	})
 }

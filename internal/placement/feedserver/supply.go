@@ -19,13 +19,8 @@ import (
 )
 
 const (
-	// callTimeout is above stalledAfter, for which another server may hold a poll.
-	callTimeout = 5 * time.Second
 	// maxAnswerBytes is above the largest answer of an archive.
 	maxAnswerBytes = 1 << 20
-	// The pauses after failures double between these bounds.
-	minPause = 20 * time.Millisecond
-	maxPause = 2 * time.Second
 	// leaderCheckEvery is how soon a new leader is noticed.
 	leaderCheckEvery = 50 * time.Millisecond
 	// detourTime is for how long another member is followed, before the usual one is tried again.
@@ -68,7 +63,7 @@ func (s *Server) supply(ctx context.Context) {
 
 // supplyUnder returns when ctx ends.
 func (s *supplier) supplyUnder(ctx context.Context, leader string) {
-	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxPause) {
+	for pause := routefeed.MinRetry; ctx.Err() == nil; pause = min(2*pause, routefeed.MaxRetry) {
 		before := s.archive.Load()
 		hasLed, err := s.lead(ctx)
 		if hasLed {
@@ -78,7 +73,7 @@ func (s *supplier) supplyUnder(ctx context.Context, leader string) {
 		}
 		slog.Debug("the route feed is interrupted", "error", err)
 		if s.archive.Load() != before {
-			pause = minPause
+			pause = routefeed.MinRetry
 		}
 		machine.Sleep(ctx, pause)
 	}
@@ -197,7 +192,7 @@ func (s *Server) verify(signed []byte) ([]byte, error) {
 
 // call fills s.answer.
 func (s *supplier) call(ctx context.Context, addr string, q *routefeed.Request) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, routefeed.CallTimeout)
 	defer cancel()
 	body := bytes.NewReader(q.Encode())
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, body)

@@ -9,8 +9,8 @@ const (
 	flappingCrashes = 4
 	// shortestProbation is the least time for which a node must run to have left a crash loop.
 	shortestProbation = 20 * time.Second
-	// longestMemory is the default repair_wait. See memoryOf.
-	longestMemory = 5 * time.Minute
+	// longestMemory bounds memoryOf.
+	longestMemory = defaultRepairWait
 )
 
 // memoryOf is the unit of the times for which failures count against a node. It is bounded, since

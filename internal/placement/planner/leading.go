@@ -23,7 +23,7 @@ const (
 	// says when it will.
 	leaderRecheck = 5 * time.Second
 	// longestSettling bounds untilSettled, and is what the default repair_wait gives.
-	longestSettling = 30 * time.Second
+	longestSettling = defaultRepairWait / 10
 )
 
 // leaderRank is 0 for the nodes that a rule likes best as leaders, and higher for the others.

@@ -7,6 +7,8 @@ const (
 	gigabyte = 1000 * megabyte
 )
 
+const defaultRepairWait = 5 * time.Minute
+
 // Settings are the numbers that an operator may change.
 type Settings struct {
 	// RepairWait is how long a replica may be away before it is replaced, so that a reboot copies
@@ -61,7 +63,7 @@ type Budget struct {
 // measurements, and journal/growth.md those for a rack.
 func DefaultSettings() Settings {
 	return Settings{
-		RepairWait: 5 * time.Minute,
+		RepairWait: defaultRepairWait,
 		RackWait:   15 * time.Minute,
 		Source:     Budget{BytesPerS: 100 * megabyte, BytesInFlight: gigabyte},
 		Target:     Budget{BytesPerS: 80 * megabyte, BytesInFlight: gigabyte},

@@ -29,7 +29,7 @@ const abandonedAge = 3 * time.Second
 // endAbandoned asks for the transactions of those locks that have expired to be ended. It stops at
 // the first failure, since the client's next try comes here again.
 func (s *server) endAbandoned(ctx context.Context, locks []*kvrpcpb.LockInfo) {
-	ctx, cancel := context.WithTimeout(ctx, lateLockPatience)
+	ctx, cancel := context.WithTimeout(ctx, primaryPatience)
 	defer cancel()
 	txns, ctx := errgroup.WithContext(ctx)
 	txns.SetLimit(txnsAtOnce)

@@ -32,9 +32,10 @@ const (
 	// oldLockAge is the age at which a lock is asked about even if it is above the safe point that
 	// the node knows. A `meridian restore` can take that back below the horizons of the ranges.
 	oldLockAge = 10 * time.Minute
-	// lateLockPatience bounds the wait for all the answers about one reply's locks. A lock that
-	// gets none is shown. If it is late, the client's request fails, and its next one asks again.
-	lateLockPatience = 2 * time.Second
+	// primaryPatience bounds a request's wait for the ranges of its locks' primaries. A lock that
+	// gets no answer is shown. If it is late, the client's request fails, and its next one asks
+	// again.
+	primaryPatience = 2 * time.Second
 	// txnsAtOnce of one reply's transactions are asked about together.
 	txnsAtOnce = 8
 )
@@ -77,7 +78,7 @@ func (s *server) rollBackLateLocks(ctx context.Context, request routed, result m
 	if len(keys) == 0 {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, lateLockPatience)
+	ctx, cancel := context.WithTimeout(ctx, primaryPatience)
 	defer cancel()
 	var removedAny atomic.Bool
 	var txns errgroup.Group

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -23,9 +22,6 @@ import (
 // primary lock that is still to come, here or under a later leader. It then takes a snapshot, which
 // shows that it still leads, and raises the lock if there is one. The client commits only after all
 // its prewrites have been acknowledged, and so after this.
-
-// raisePatience bounds a prewrite's wait for the primary's range. The client then tries again.
-const raisePatience = 2 * time.Second
 
 var errPrimaryElsewhere = errors.New("this node does not lead the range of the primary key")
 
@@ -83,7 +79,7 @@ func (s *server) prewriteSecondaries(
 	if readTS <= req.StartVersion {
 		return result, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, raisePatience)
+	ctx, cancel := context.WithTimeout(ctx, primaryPatience)
 	defer cancel()
 	err = s.ranges.Raise(ctx, Txn{req.StartVersion, string(req.PrimaryLock)}, readTS)
 	if err != nil {
