@@ -11,7 +11,7 @@ func TestTheSearchForTheMiddleCanBeCancelled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	before := db.Metrics().BlockCache
-	_, err := MiddleUntil(ctx, db, nil, nil)
+	_, err := Middle(ctx, db, nil, nil)
 	after := db.Metrics().BlockCache
 	blocks := after.Hits + after.Misses - before.Hits - before.Misses
 	if err == nil || blocks > 50 {

@@ -164,13 +164,13 @@ func TestASpanHoldsExactlyItsRangesPositions(t *testing.T) {
 func TestMiddleHalvesTheDataAndSparesASingleKey(t *testing.T) {
 	db := openDB(t)
 	Seed(db, []byte("k00"), nil)
-	if middle, err := Middle(db, nil, nil); middle != nil || err != nil {
+	if middle, err := Middle(t.Context(), db, nil, nil); middle != nil || err != nil {
 		t.Fatalf("one key was split at %q, %v", middle, err)
 	}
 	for i := range 100 {
 		Seed(db, fmt.Appendf(nil, "k%02d", i), []byte("value"))
 	}
-	middle, err := Middle(db, nil, nil)
+	middle, err := Middle(t.Context(), db, nil, nil)
 	if left, _, _ := Measure(db, nil, middle); err != nil || left < 49 || left > 51 {
 		t.Fatalf("%d of 100 keys are before %q, %v", left, middle, err)
 	}
@@ -181,11 +181,11 @@ func TestMiddleHasDataOnBothSides(t *testing.T) {
 	for i := range 100 {
 		Seed(db, fmt.Appendf(nil, "account/%06d", i), []byte("value"))
 	}
-	if middle, err := Middle(db, nil, nil); middle != nil || err != nil {
+	if middle, err := Middle(t.Context(), db, nil, nil); middle != nil || err != nil {
 		t.Fatalf("raw keys with one prefix were split at %q, %v", middle, err)
 	}
 	Seed(db, []byte("a"), nil)
-	middle, err := Middle(db, nil, nil)
+	middle, err := Middle(t.Context(), db, nil, nil)
 	if left, _, _ := Measure(db, nil, middle); err != nil || left != 1 {
 		t.Fatalf("%d keys are before %q, and only one can be split off: %v", left, middle, err)
 	}

@@ -154,11 +154,6 @@ func everyBlock(*table, int) bool { return true }
 // middle is the blocks that dropMiddle deletes.
 func (t *table) middle() (first, end int) { return len(t.blocks) / 4, len(t.blocks) * 3 / 4 }
 
-func (t *table) inMiddle(index int) bool {
-	first, end := t.middle()
-	return first <= index && index < end
-}
-
 // each writes or checks the chosen blocks.
 func (t *table) each(
 	ctx context.Context, chosen choice, do func(context.Context, int) error,
