@@ -87,7 +87,7 @@ func TestASavedBlockThatNeedsNoHashIsCaught(t *testing.T) {
 
 func TestEachBoundOnChangesIsMissedWhenTakenOut(t *testing.T) {
 	t.Parallel()
-	for test, m := range map[string]mutant.Mutant{
+	mutant.EachCaught(t, "client/routefeed", map[string]mutant.Mutant{
 		"TestAServerThatDeclines": {
 			File: "saved.go", Old: "next < s.next+leastStep", New: "next+leastStep == 0",
 			Says: "never ends was asked",
@@ -100,11 +100,5 @@ func TestEachBoundOnChangesIsMissedWhenTakenOut(t *testing.T) {
 			File: "follower.go", Old: "f.isWhole && lacksSteps", New: "false && lacksSteps",
 			Says: "it fetched",
 		},
-	} {
-		t.Run(test, func(t *testing.T) {
-			t.Parallel()
-			m.File = "client/routefeed/" + m.File
-			m.CaughtBy(t, "./client/routefeed", test)
-		})
-	}
+	})
 }
