@@ -2,10 +2,8 @@ package admission
 
 import (
 	"bytes"
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
-	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -17,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/meridian/client/holder"
+	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/statement"
 )
 
@@ -80,21 +79,9 @@ func unwrap(
 // agree returns the cipher for one frontend's answers to one application. Its nonces are random,
 // since an application may be repeated, and would then get other contents under the same key.
 func agree(own *ecdh.PrivateKey, other, application, card []byte) (cipher.AEAD, error) {
-	public, err := ecdh.X25519().NewPublicKey(other)
-	if err != nil {
-		return nil, err
-	}
-	shared, err := own.ECDH(public)
-	if err != nil {
-		return nil, err
-	}
 	applied := sha256.Sum256(application)
 	shown := sha256.Sum256(card)
-	key, err := hkdf.Key(sha256.New, shared, slices.Concat(applied[:], shown[:]), keyInfo, 32)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
+	block, err := proof.AgreeOnAES(own, other, slices.Concat(applied[:], shown[:]), keyInfo, 32)
 	if err != nil {
 		return nil, err
 	}

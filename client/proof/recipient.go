@@ -151,6 +151,18 @@ func (r *Recipient) Open(sealed []byte) (Key, error) {
 
 // agree returns a cipher that seals one message only, so its nonce can be zero.
 func agree(own *ecdh.PrivateKey, other, salt []byte) (cipher.AEAD, error) {
+	block, err := AgreeOnAES(own, other, salt, sealInfo, keySize)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// AgreeOnAES returns AES under a key that only the holders of two X25519 keys can derive, with
+// HKDF-SHA256. Each use of it must have its own info.
+func AgreeOnAES(
+	own *ecdh.PrivateKey, other, salt []byte, info string, keyBytes int,
+) (cipher.Block, error) {
 	public, err := ecdh.X25519().NewPublicKey(other)
 	if err != nil {
 		return nil, err
@@ -159,13 +171,9 @@ func agree(own *ecdh.PrivateKey, other, salt []byte) (cipher.AEAD, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := hkdf.Key(sha256.New, shared, salt, sealInfo, keySize)
+	key, err := hkdf.Key(sha256.New, shared, salt, info, keyBytes)
 	if err != nil {
 		return nil, err
 	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCM(block)
+	return aes.NewCipher(key)
 }

@@ -9,9 +9,13 @@ import (
 // These are the safeguards that let a gateway use a contact which it does not trust.
 func TestMutantsOfTheAdmission(t *testing.T) {
 	const pkg = "github.com/ledgerline/meridian/client/admission"
+	t.Run("the key is public", func(t *testing.T) {
+		mutant.Caught(t, pkg, "TestAContactCannotRead", "the contact reads", mutant.Edit{
+			File: "client/proof/recipient.go",
+			Old:  "sha256.New, shared,", New: "sha256.New, shared[:0],",
+		})
+	})
 	for _, m := range []struct{ name, test, old, new, says string }{
-		{"the key is public", "TestAContactCannotRead",
-			"sha256.New, shared,", "sha256.New, shared[:0],", "the contact reads"},
 		{"changed contents pass", "TestAContactCannotChange",
 			"len(card):], nil)\n\tif err != nil {", "len(card):], nil)\n\tif err != nil && false {",
 			"a change at byte"},
