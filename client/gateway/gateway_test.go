@@ -12,7 +12,7 @@ const (
 	// Each gateway is as busy as one of 2,500 at peak.
 	gateways = 60
 	peakPerS = 600
-	// These are the limits of issue 14.
+	// These bound a fault's stall, and the share of extra messages.
 	maxStall = 150 * ms
 	maxExtra = 0.10
 )
@@ -299,7 +299,7 @@ func TestGatewaysFindTheirZoneWithinASecondOfTheZonesComingApart(t *testing.T) {
 		f.wantNormal(soon, f.run(time.Second))
 		f.wantAtHome()
 		if f.jitter < ms/10 {
-			// Only a steady path earns enough batches in flight for issue 14's limit.
+			// Only a steady path earns enough batches in flight for this limit.
 			f.wantAtMost("the p99", soon.p99(), f.zoneGap*5/4+quiet.p99())
 		}
 	})

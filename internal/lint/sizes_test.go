@@ -1,7 +1,7 @@
 package lint
 
-// Each new rule used to join one of four huge types, and to bring a timer of its own. One of those
-// types was cut by a fifth, and grew back. So this file holds their sizes to figures that only
+// A new rule is easiest to add to one of four huge types, with a timer of its own, and so a type
+// that is cut grows back. So this file holds their sizes to figures that only
 // fall.
 
 import (

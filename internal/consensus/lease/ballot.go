@@ -27,7 +27,7 @@ type Era struct {
 
 // Ballot names one tenure of the lease, and orders it among all others of its generation. From the
 // top, its bits are the era's number (46), a round (10), and the claimant's Rank (8). It is the
-// proposal number of Paxos.
+// proposal number of Paxos. Its key in messages is "epoch".
 type Ballot uint64
 
 // Rank decides between claims of one round, where the higher wins. Safety does not depend on it.

@@ -18,8 +18,8 @@ var patternsAlone = flag.Bool("patterns-alone", false,
 	"give each gateway of TestEveryPatternOfBrokenLinks a world of its own, which is slow")
 
 const (
-	// maxWait is issue 14's limit. It holds from the first moment when one link breaks. When many
-	// break at once, it holds after settleTime.
+	// maxWait bounds a request's wait. It holds from the first moment when one link breaks. When
+	// many break at once, it holds after settleTime.
 	maxWait    = 150 * time.Millisecond
 	settleTime = time.Second
 )

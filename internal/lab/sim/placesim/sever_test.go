@@ -45,7 +45,7 @@ func TestALinkThatStopsOnlyCopiesStopsNoDrainAndNoRepair(t *testing.T) {
 	}
 }
 
-// Each of the 40 ranges that node 1 leads used to wait for its own copy to stall.
+// The 40 ranges that node 1 leads must not each wait for a copy to stall.
 func TestOnlyTheFirstCopiesWaitAtALinkThatStopsThem(t *testing.T) {
 	playClean(t, 1, `cluster --nodes 3 --racks 3 --ranges 120 --uneven 0 --load 0
 		set --repair-wait 10s --rack-wait 10s --paused

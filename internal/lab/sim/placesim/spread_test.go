@@ -74,7 +74,7 @@ func TestASpanIsNotDealtWhilePlanningIsPaused(t *testing.T) {
 	playClean(t, 1, sixNodes+"set --paused\nspread\nexpect still --for 5m\nset\nexpect dealt")
 }
 
-// Each leader used to begin the count of useless splits afresh.
+// A new leader must not begin the count of useless splits afresh.
 func TestAHotKeyIsLeftAloneThroughFailovers(t *testing.T) {
 	playClean(t, 1, `cluster --nodes 6 --racks 3 --uneven 0 --load 0 --ranges 6
 		heat --range 3 --reads 5000 --one-key
