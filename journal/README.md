@@ -56,6 +56,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [retries-in-a-failover](retries-in-a-failover.md) | When frontends and gateways ask again while the leader is replaced. |
 | [everything-at-once](everything-at-once.md) | How gateways, routes and storage nodes are measured together, and where each figure started. |
 | [tuning-numbers](tuning-numbers.md) | Which tuning numbers lie between a gateway and its answer, and why deriving them lost. |
+| [one-meaning](one-meaning.md) | Which meaning *turn*, *lease*, *epoch*, *ticket* and *linger* keep, and what the others are now called. |
 
 ## PD's stock client
 

@@ -177,3 +177,26 @@ The mean p99 over all 513 periods moved by under 1% each time.
 | `doubleAfter`, `unpaidRetryGap` | No change. They bound retries in overloads that are larger than these fleets make. |
 
 On seed 4, `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with nothing taken out: 27.3 ms against a limit of 25.3. Release 0.1.1 passes there. [The cause](bugs/queue-taken-for-silence.md) was found later.
+
+## The whole product's named durations
+
+[The lint](../internal/lint/sizes_test.go) counts each constant or variable whose value names a unit of time. Release 0.2.0 had 692, and the aim was 600.
+**That is missed: the count is 687.** We read the name, value and comment of every one, and changed no value.
+
+| step | change | count |
+|---|---|---|
+| at first | | 688 |
+| Twenty were written as a multiple of an unrelated one, such as `saveEvery = 120 * feedQuiet`. They have their own values again. | +20 | 708 |
+| Seventeen repeated another's quantity: a node's four missed heartbeats, the link's limit, the feed's timeout and back-off, a lock's life, and others. | -17 | 691 |
+| Four were a multiple of the heartbeat's interval or of the default `repair_wait`, as their comments already said. They are now written so. | -4 | 687 |
+| Dead ones. Staticcheck finds no unused private one, and the product uses each exported one. | 0 | 687 |
+
+So the true count rose from 692 to at least 708 while tickets, contacts, errands and lingering were added, and the lint did not show it. A rule that the count may only fall
+has a cheap way round it, and that way was taken twenty times. A few derived ones remain where the relation is real, such as `forwardFor`, which is four announcements.
+
+These ways to 600 were rejected:
+
+- **Merging equal values.** Dozens are 1 s, or 2 s. But the wait for a log's last lines and a gateway's memory of loss are not one quantity, and a shared name would make a change to one move the other.
+- **Inlining literals.** That loses the comment which says why the value is what it is.
+- **Deleting mechanisms.** That is the only honest way, since each duration belongs to a rule that some fault needs. One chooser of paths for all kinds of call was guessed to save 35, and fewer judges of a member 25.
+  Both change behaviour under faults, and together they would still leave over 620.
