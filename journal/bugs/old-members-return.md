@@ -21,7 +21,7 @@ that they are off.
 | **The names, and one word for those that cannot be named** | Chosen. Each such recovery already asked for `--off-by`, so no run is refused that went on unasked. |
 
 **Cost.** One more flag. Members that are named in it must be emptied before they return, as the refusal already said. Torture now does that, so only its recoveries
-that hear enough keepers bring old disks back. The simulator's storms still do so after any recovery.
+that hear enough keepers bring old disks back, as with `--keepers 3`. The simulator's storms still do so after any recovery.
 
 **Tests.** `TestOldMembersDoNotServeAgainBesideIgnoredKeepers` runs the commands. `TestMembersThatWereTrulyOffDoNotServeAgainWithoutARoll` in `groupsim` and
 `TestWithoutTheLatestRollEverySilentMembersDiskIsAskedFor` have three mutants. In `spec/keepers.pml`, `old-off-suffices` fails with the old rule.

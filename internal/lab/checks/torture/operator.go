@@ -59,6 +59,10 @@ func (r *round) execute(c command, on *cluster.Node, addrs string, stop interrup
 		return ended
 	}
 	if cluster.MembersLostFlag(ended.output) != nil {
+		if len(r.cluster.Keepers) > 0 {
+			// No fault strikes a keeper, so the operator can only wait until they are all heard.
+			return ended
+		}
 		r.hasGivenUpMembers.Store(true)
 	}
 	if named := cluster.SwitchedOffFlag(ended.output); named != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // recoveryFaults are the commands that found a group or start a new generation of it.
@@ -24,8 +26,38 @@ var recoveryFaults = []fault{
 // already written.
 const exitBadInput = 2
 
+// returnOnOldDisk is a state in the report. Only a cluster with a roll can reach it.
+const returnOnOldDisk = "member that missed a recovery, on its old disk"
+
+// awaitRoll waits until the keepers, if the run has any, hold a roll that names them all. A
+// recovery that hears them then needs nobody's disk to be given up.
+func (r *round) awaitRoll() {
+	if len(r.cluster.Keepers) == 0 {
+		return
+	}
+	r.awaitUntil(func(context.Context) error {
+		file := filepath.Join(r.Cluster.Dir, "backup-of-the-roll")
+		defer os.Remove(file)
+		ended := r.runOnce(newCommand(r.cluster.Members, "backup", file, "--yes"))
+		backup, err := os.ReadFile(file)
+		if err != nil {
+			return fmt.Errorf("no backup: %s", ended.output)
+		}
+		state, err := recovery.DecodeBackup(backup)
+		if err != nil {
+			return err
+		}
+		ledger, _ := roll.LedgerIn(state.Records)
+		if !ledger.IsSettled || len(ledger.Latest.Keepers) < len(r.cluster.Keepers) {
+			return fmt.Errorf("the roll is not settled with every keeper: %+v", ledger)
+		}
+		return nil
+	})
+}
+
 // recoverGroup loses some members, reboots some of the rest, and runs `recover` on the survivors.
 func (r *round) recoverGroup() {
+	r.awaitRoll()
 	members := r.shuffled(r.cluster.Members)
 	lost := members[:1+r.IntN(len(members)-1)]
 	survivors := members[len(lost):]
@@ -55,7 +87,7 @@ func (r *round) recoverGroup() {
 	})
 	r.countReached(fmt.Sprintf("recovery with %d of %d members", len(survivors), len(members)))
 	imaged := r.oneOf(survivors)
-	if group, err := r.group(r.ctx); err == nil && r.coinFlip() {
+	if group, err := r.group(r.ctx); r.coinFlip() && err == nil {
 		imaged = r.cluster.Node(group.Leader)
 	}
 	image := r.snapshot(imaged)
@@ -74,6 +106,8 @@ func (r *round) recoverGroup() {
 func (r *round) bringIntoGeneration(n *cluster.Node) {
 	if r.IntN(3) == 0 || r.hasGivenUpMembers.Load() {
 		r.must(n.Wipe())
+	} else {
+		r.countReached(returnOnOldDisk)
 	}
 	r.note("start %s", r.crash(n))
 	r.must(n.Start())
@@ -116,6 +150,7 @@ func (r *round) restoreCommand(dir func(*cluster.Node) string) command {
 
 // restoreGroup loses every member's disk, and restores a backup from any time in the run.
 func (r *round) restoreGroup() {
+	r.awaitRoll()
 	r.backUp()
 	r.wait(0, 3*time.Second)
 	for _, n := range r.shuffled(r.cluster.Members) {

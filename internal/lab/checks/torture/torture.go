@@ -102,6 +102,9 @@ func (c Config) Check() error {
 	if stores := c.Cluster.Stores; stores > 0 && stores < replicationFactor {
 		return fmt.Errorf("--stores must be 0 or at least %d", replicationFactor)
 	}
+	if keepers := c.Cluster.Keepers; keepers > 0 && (keepers < 3 || c.Cluster.Stores > 0) {
+		return errors.New("--keepers must be 0, or at least 3 with --stores 0")
+	}
 	for _, f := range hostileFaults() {
 		if slices.Contains(c.Faults, f.name) && !c.suits(f) {
 			return fmt.Errorf("%s needs --tls, and storage nodes if it attacks those", f.name)
