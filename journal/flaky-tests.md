@@ -186,6 +186,24 @@ Tests compile their mutants on every core at once, which we take to be what make
 | `TestARollingUpgradeARollbackAndFinalizingUnderLoad` | By reading, it waited for the status to name one leader, which a single election made false for good. Finalizing was tried only once. | Three runs with members that paused at random all passed before the change: such pauses also give the lead back. |
 | The two tests of rows that compress well | At idle priority, copies that need 98 s took over 3 and 4 minutes. | Both had used their usual processor time, and were still copying. They passed in seven full runs of seven. Marking them quiet would have added about a minute to CI. |
 
+## An audit of status that went blind
+
+Torture's control `stores-apart` once missed its mutant, whose `status` always says that all keys are served. The audit of `status` had two flaws on crowded cores, and with each it passed in silence.
+
+- It waited 1 s for the routes. Without routes it had no facts about keys, so no claim could be false.
+- A lie must last for 10 s between the end of its first observation and the start of its last. A hold of 16 s has no room for that once an observation takes about 3 s.
+
+We moved every process to one core, beside six busy threads and other work, when the hold began. Observations then took 1 to 15 s.
+
+| the audit | rounds that caught the mutant |
+|---|---|
+| As it was | 0 of 4 |
+| It waits 4 s for routes, and finishes with a lie that it found in the hold's first 6 s | 1 of 4 |
+| **It waits 16 s for routes if a member says that all keys are served, and finishes likewise** | 6 of 6 |
+
+A long wait in every case would leave a hold without a leader two observations. A longer search would have passed the control, and left the audit as blind in real runs.
+Two whole runs that share one busy core still fail, before their first fault, since the cluster does not start paying within its minute.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

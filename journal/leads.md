@@ -278,7 +278,7 @@ These come from independent checks and from the fixes' authors, all of them mode
 | lead | evidence |
 |---|---|
 | `TestPaymentsGoOnThroughTheLossOfAZone/three` failed, and its output was lost. | Seen once, on crowded cores. |
-| Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. |
+| Torture's `stores-apart` missed its mutant. | Seen once, with 15 runnable threads for each core. [Explained and mended](flaky-tests.md#an-audit-of-status-that-went-blind). |
 | 128 transactions of 4,000 keys at once all timed out. | Seen on three crowded cores, at 92fad4cc too. |
 | A shielded gateway that reached only one follower had no route for about 20 s. | Seen twice. |
 | Above about 7,000 gateways, Check frames come less often than the shortest lifetime, so holds might lapse. | Read. |

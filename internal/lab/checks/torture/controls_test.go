@@ -214,6 +214,34 @@ func TestEachFalseClaimOfStatusIsALie(t *testing.T) {
 	}
 }
 
+func TestSlowObservationsProveALieThatLastsThroughAHold(t *testing.T) {
+	for _, test := range []struct {
+		takes, from, until time.Duration
+		isProven           bool
+	}{
+		{0, 0, time.Hour, true},
+		{replicaTimeout, 0, time.Hour, true},
+		{2 * replicaTimeout, 0, time.Hour, true},
+		{0, 0, maxVerdictLag, false},
+		{replicaTimeout, 0, shortestHold, false},
+		{0, shortestHold - maxVerdictLag + time.Second, time.Hour, false},
+	} {
+		var lies streaks
+		for now := time.Duration(0); lies.needMore(now, shortestHold) && lies.proven() == ""; {
+			began := now + observationPause
+			now = began + test.takes
+			var told []string
+			if test.from <= began && began < test.until {
+				told = []string{"a lie"}
+			}
+			lies = lies.after(told, began, now)
+		}
+		if isProven := lies.proven() != ""; isProven != test.isProven {
+			t.Errorf("%+v: the lie is proven: %v", test, isProven)
+		}
+	}
+}
+
 func TestAViolationOfLivenessListsEveryComplaint(t *testing.T) {
 	var found complaints
 	found.add(errors.New("no member leads"))

@@ -75,45 +75,78 @@ type rangeFacts struct {
 }
 
 // auditStatus compares every member's status with the facts, repeatedly, for the given length of
-// time.
+// time. It goes on beyond that only to finish with a claim that has long been false.
 func (r *round) auditStatus(length time.Duration) {
-	type streak struct {
-		since        time.Duration
-		observations int
-	}
-	streaks := map[string]streak{}
+	var lies streaks
 	previous := r.history.Now()
 	end := previous + length
-	for r.history.Now() < end && !r.failed() {
+	for lies.needMore(r.history.Now(), end) && !r.failed() {
 		if !machine.Sleep(r.ctx, observationPause) {
 			return
 		}
 		began := r.history.Now()
 		overviews, found := r.observe(r.ctx, previous)
 		previous = began
-		ongoing := map[string]streak{}
+		var told []string
 		for name, o := range overviews {
 			r.countVerdict(o.Verdict)
 			for _, lie := range o.falseClaims(name, found) {
-				lie = name + " " + lie
-				s, seen := streaks[lie]
-				if !seen {
-					s.since = r.history.Now()
-				}
-				s.observations++
-				ongoing[lie] = s
+				told = append(told, name+" "+lie)
 			}
 		}
-		streaks = ongoing
-		for _, lie := range slices.Sorted(maps.Keys(streaks)) {
-			s := streaks[lie]
-			if s.observations >= minObservations && began-s.since >= maxVerdictLag {
-				r.history.Violate("P9", "from %.2fs to %.2fs, %s",
-					s.since.Seconds(), began.Seconds(), lie)
-				return
-			}
+		lies = lies.after(told, began, r.history.Now())
+		if lie := lies.proven(); lie != "" {
+			r.history.Violate("P9", "from %.2fs to %.2fs, %s",
+				lies[lie].firstEnded.Seconds(), began.Seconds(), lie)
+			return
 		}
 	}
+}
+
+// streaks has each lie of the latest observation, with the observations in a row that found it.
+type streaks map[string]streak
+
+type streak struct {
+	firstBegan, firstEnded, lastBegan time.Duration
+	observations                      int
+}
+
+// after returns the streaks that an observation with these lies leaves.
+func (s streaks) after(lies []string, began, ended time.Duration) streaks {
+	ongoing := streaks{}
+	for _, lie := range lies {
+		longer, isSeen := s[lie]
+		if !isSeen {
+			longer = streak{firstBegan: began, firstEnded: ended}
+		}
+		longer.lastBegan = began
+		longer.observations++
+		ongoing[lie] = longer
+	}
+	return ongoing
+}
+
+// proven returns a lie that has surely lasted for maxVerdictLag, or "".
+func (s streaks) proven() string {
+	for _, lie := range slices.Sorted(maps.Keys(s)) {
+		lasted := s[lie].lastBegan - s[lie].firstEnded
+		if s[lie].observations >= minObservations && lasted >= maxVerdictLag {
+			return lie
+		}
+	}
+	return ""
+}
+
+// needMore says whether an audit that should stop at end must observe again. A lie's first and last
+// observation do not count towards its length. So if they are slow, as on crowded cores, one that
+// was found in good time can still be unproven at the end.
+func (s streaks) needMore(now, end time.Duration) bool {
+	for _, lie := range s {
+		if lie.firstBegan+maxVerdictLag <= end {
+			return true
+		}
+	}
+	return now < end
 }
 
 // observe asks every usable member for its overview, and finds the facts at the same time.
@@ -140,9 +173,16 @@ func (r *run) observe(ctx context.Context, since time.Duration) (map[string]over
 		found.usable[spare.Flag("--name")] = true // It may be a copy of a member that hangs.
 	}
 	if r.storage != nil {
-		found.ranges = r.storage.tryRanges(ctx)
+		found.ranges = r.storage.tryRanges(ctx, time.Second)
 	}
 	asking.Wait()
+	// Without routes no claim about keys can be false. That first wait was short, since there may
+	// be no leader. This claim shows that there is one, which on crowded cores can take seconds.
+	saysServed := func(o overview) bool { return o.Keys == "served" }
+	isUnchecked := found.ranges == nil && r.storage != nil
+	if isUnchecked && slices.ContainsFunc(slices.Collect(maps.Values(overviews)), saysServed) {
+		found.ranges = r.storage.tryRanges(ctx, shortestHold)
+	}
 	found.timestampsServed = slices.ContainsFunc(r.timestampClients, func(c history.Client) bool {
 		return r.history.Served(c, since)
 	})
@@ -243,9 +283,10 @@ func mostInOneRack(racks []string) (most int) {
 	return most
 }
 
-// tryRanges writes to every range and reads from it, all at once.
-func (s *storage) tryRanges(ctx context.Context) []rangeFacts {
-	surveying, cancel := context.WithTimeout(ctx, time.Second)
+// tryRanges writes to every range and reads from it, all at once. It returns nil if it gets no
+// routes in time.
+func (s *storage) tryRanges(ctx context.Context, routesWithin time.Duration) []rangeFacts {
+	surveying, cancel := context.WithTimeout(ctx, routesWithin)
 	defer cancel()
 	routes, nodes, err := s.survey(surveying)
 	if err != nil {
@@ -346,7 +387,7 @@ func (r *round) callBluff() {
 // clientsReachEveryRange returns nil if every range takes a write. It tries every replica, and so
 // does not depend on the coordinator knowing each range's leader.
 func (s *storage) clientsReachEveryRange(ctx context.Context) error {
-	ranges := s.tryRanges(ctx)
+	ranges := s.tryRanges(ctx, time.Second)
 	for _, r := range ranges {
 		if !r.served {
 			return fmt.Errorf("status had said that the range at %q would be served", r.start)
