@@ -16,6 +16,38 @@ import (
 func TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore(t *testing.T) {
 	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
+	drainSurvivorAndRestore(t, (*storage).restoreBeforeStarting)
+}
+
+func TestADrainedSurvivorStillTellsOfItsRebuildAfterARestoreByTheRoll(t *testing.T) {
+	labtest.Heavy(t)
+	drainSurvivorAndRestore(t, (*storage).restoreAfterStarting)
+}
+
+// restorer restores a backup while all of its nodes are off, and starts the member and some nodes.
+type restorer func(s *storage, backup string, nodes ...*cluster.Node)
+
+func (s *storage) restoreBeforeStarting(backup string, nodes ...*cluster.Node) {
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for _, n := range nodes {
+		s.must(n.Start())
+	}
+}
+
+// restoreAfterStarting requires that the restore is refused until the nodes, which are over half of
+// the keepers, run. The other keepers are then named as switched off.
+func (s *storage) restoreAfterStarting(backup string, nodes ...*cluster.Node) {
+	s.must(s.Members[0].Wipe())
+	s.restoreMustAskForDisks(backup, "1,2,3")
+	for _, n := range nodes {
+		s.must(n.Start())
+	}
+	s.restoreBeforeStarting(backup)
+}
+
+func drainSurvivorAndRestore(t *testing.T, restore restorer) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -41,10 +73,7 @@ func TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore(t *testing.T) {
 	s.awaitLog(survivor, "was removed", 1)
 	survivor.Kill()
 
-	s.restore(backup)
-	s.must(s.Members[0].Start())
-	s.findLeader()
-	s.must(lost[0].Start(), lost[1].Start())
+	restore(s, backup, lost...)
 	s.awaitSaying("wait for node 3")
 	s.must(survivor.Start())
 	labtest.Await(t, func() error {

@@ -112,6 +112,20 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
 	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
+	s := wakePairAfterARestore(t, func(s *storage, backup string, _ ...*cluster.Node) {
+		s.restoreBeforeStarting(backup)
+	})
+	s.awaitSaying("wait for node 3", "node remove 3")
+}
+
+// With a roll it is the restore that waits for the witness.
+func TestASuspendedPairStaysOutAfterARestoreByTheRoll(t *testing.T) {
+	labtest.Heavy(t)
+	wakePairAfterARestore(t, (*storage).restoreAfterStarting).mustHold("z", "rebuilt")
+}
+
+// wakePairAfterARestore gives restore the witness, as the node that it may start.
+func wakePairAfterARestore(t *testing.T, restore restorer) *storage {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -125,15 +139,13 @@ func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
 	s.mustRun(s.recoverArgs(lost, "--yes")...)
 	s.write("z", "", "rebuilt")
 	s.Stores[2].Kill()
-	s.restore(backup)
-	s.must(s.Members[0].Start())
-	s.findLeader()
+	restore(s, backup, s.Stores[2])
 	for _, n := range lost {
 		n.Host.StartClocks()
 		n.Thaw()
 	}
 	s.mustNotTakeFirstWrite(routes, "z", 20*time.Second)
-	s.awaitSaying("wait for node 3", "node remove 3")
+	return s
 }
 
 // joinAfterARebuild returns a node that took its ID before a rebuild, and joined after it.

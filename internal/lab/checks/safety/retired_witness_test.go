@@ -16,6 +16,15 @@ import (
 func TestADrainedNodeStillExposesAnOldDiskAfterARestore(t *testing.T) {
 	labtest.AtFirstLevel(t) // With a roll, no restore goes on while these keepers are off.
 	labtest.Heavy(t)
+	putBackBesideADrainedNode(t, (*storage).restoreBeforeStarting)
+}
+
+func TestADrainedNodeStillExposesAnOldDiskAfterARestoreByTheRoll(t *testing.T) {
+	labtest.Heavy(t)
+	putBackBesideADrainedNode(t, (*storage).restoreAfterStarting)
+}
+
+func putBackBesideADrainedNode(t *testing.T, restore restorer) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	drained := s.Stores[0]
 	rolledBack := s.Stores[1]
@@ -43,10 +52,8 @@ func TestADrainedNodeStillExposesAnOldDiskAfterARestore(t *testing.T) {
 		n.Kill()
 	}
 
-	s.restore(backup)
-	s.must(rolledBack.PutBackDisk(), rolledBack.Reboot(), s.Members[0].Start())
-	s.findLeader()
-	s.must(rolledBack.Start(), behind.Start())
+	s.must(rolledBack.PutBackDisk(), rolledBack.Reboot())
+	restore(s, backup, rolledBack, behind)
 	s.awaitLog(rolledBack, "storage node is up", 3)
 	s.must(drained.Start())
 	labtest.Await(t, func() error {
