@@ -23,6 +23,37 @@ func TestALinkBacksOffIfItsSessionsDoNotLast(t *testing.T) {
 	}
 }
 
+func TestALinkOpensEverMoreSeldomIfItsSessionsDoNotLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opens := make(chan []byte, maxOpenings)
+		caller := &Caller{
+			Tickets: PlainTickets{}, IsPatient: true, MaxBackoff: testBackoff,
+			CheckCluster: func(uint64) error { return nil }, Changed: func(*Link, error) {},
+			Dial: func(context.Context, string) (net.Conn, error) {
+				return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
+			},
+			Ping: func(datagram []byte, _ netip.AddrPort) {
+				if Kind(datagram[KindOffset]) == Open {
+					opens <- datagram
+				}
+			},
+		}
+		caller.localHost.Store(new(string))
+		link := caller.Link(t.Context(), "127.0.0.1:1")
+		const sessions = 30
+		began := time.Now()
+		for range sessions {
+			answerOpen(link, <-opens, true)
+			time.Sleep(time.Millisecond)
+			link.Session().endFor(errBounced)
+		}
+		// A gap is drawn from the upper half of the backoff, which the first few have yet to reach.
+		if took := time.Since(began); took < sessions*testBackoff/3 {
+			t.Errorf("it has opened %d sessions within %v", sessions, took)
+		}
+	})
+}
+
 func TestALinkWaitsLongerWhileAnythingComesLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller := &Caller{MaxBackoff: testBackoff}

@@ -19,5 +19,7 @@ func TestTheMembersShareAPeakFromItsFirstSecond(t *testing.T) {
 			f.wantBetween(fe.listing.Addr+"'s share", p.share(fe), 0.26, 0.4)
 		}
 	}
-	f.wantBetween("moves for each gateway", float64(f.run(time.Second).moves)/300, 0, 0.1)
+	for range 3 {
+		f.wantBetween("moves for each gateway", float64(f.run(time.Second).moves)/300, 0, 0.1)
+	}
 }

@@ -52,6 +52,23 @@ func TestASmallProcessCollectsSeldomUnderAMemoryLimit(t *testing.T) {
 	}
 }
 
+func TestASmallHeapGetsItsWholeBudgetOfGarbage(t *testing.T) {
+	for name, budget := range map[string]GarbageBudget{
+		"frontend": FrontendGarbage, "storage": StorageGarbage,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !inOwnProcess(t, "off") {
+				return
+			}
+			PaceCollector(budget)
+			allowed := readMetric("/gc/heap/goal:bytes") - readMetric("/gc/heap/live:bytes")
+			if allowed < budget.minBytes*9/10 {
+				t.Errorf("it may gather only %d MiB of garbage", allowed>>20)
+			}
+		})
+	}
+}
+
 func TestGarbageStaysBelowAMemoryLimit(t *testing.T) {
 	if !inOwnProcess(t, "40MiB") {
 		return

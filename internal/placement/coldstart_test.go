@@ -166,6 +166,17 @@ func TestAFileThatIsDamagedGivesNoOlderRoute(t *testing.T) {
 		}
 		return err
 	})
+	labtest.Await(t, func() error {
+		ctx, cancel := context.WithTimeout(b.ctx, time.Second)
+		defer cancel()
+		own, err := b.service.Leader(ctx)
+		if err != nil {
+			b.lead()
+		} else if count := own.RangeCount(); count != hugeMap+1 {
+			err = fmt.Errorf("its own map has %d routes", count)
+		}
+		return err
+	})
 }
 
 func TestAnEmptyMemberLoadsAFollowersFile(t *testing.T) {

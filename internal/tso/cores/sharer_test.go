@@ -160,6 +160,16 @@ func TestCoresGoToALateFrontendAndAreFreedAfterThePeak(t *testing.T) {
 	}
 }
 
+func TestLoopsComeBackWhenANeighbourLeavesDuringThePeak(t *testing.T) {
+	m := newMachine(3, 10, 4)
+	m.review(4)
+	m.expect(t, "with three", 3, 3, 3)
+	m.processes[2].sharer.leave() // The kernel frees the names of a process that has ended.
+	m.processes = m.processes[:2]
+	m.review(4)
+	m.expect(t, "with two", 4, 4)
+}
+
 func TestNothingIsPinnedWithoutNeed(t *testing.T) {
 	for when, change := range map[string]func(*fakeProcess){
 		"with cores to spare": func(p *fakeProcess) { p.usage.loopsWaited = 0 },

@@ -62,6 +62,7 @@ func TestFaultsInTheUpkeepOfALinkAreCaught(t *testing.T) {
 			"was refused"},
 		{"TestALateOpened", "keeper.go", "isProbeLost || ", "isProbeLost && ", "thrown away"},
 		{"TestALinkBacksOff", "keeper.go", "now.Sub(k.tryAt) > longest", "true", "of 0 tries"},
+		{"TestALinkOpensEver", "keeper.go", "now.Sub(k.tryAt) > longest", "true", "has opened"},
 		{"TestALinkWaitsLonger", "lateness.go", "l.worst = delay", "", "a late answer"},
 		{"TestAFrontendThatReturns", "keeper.go", "!needsConnection || !mayHaveReturned",
 			"true || mayHaveReturned", "met a handshake"},
