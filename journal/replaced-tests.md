@@ -1748,3 +1748,48 @@ A model that wrote none of them read these diffs, and ran nothing for it.
 | The rolling upgrade | Yes. It repeats a command only for an election, and awaits the same refusals. |
 | The two tests of rows that compress well | Yes on idle cores. On starved ones their limits stretch. |
 | The judge of evicted nodes | It trusts a damaged disk later while a process is paused, and judges intact disks as before. |
+
+## What checked less, restored
+
+The model that made these changes wrote the last column. No older test lost an assertion, a limit or a seed.
+
+| what checked less | what is back | evidence |
+|---|---|---|
+| Torture's fault `recover` | `TestMembersThatMissedARecoveryReturnOnTheirDisks` runs it with three keepers. Its operator gives up no disk, and two members of three must return on theirs. The run without a roll stays, and empties them as the refusal demands. | It passed 12 runs of 12 on crowded cores. A member that never leaves its old generation was caught in 6 of 6, and passed without keepers. `TestTortureCatchesAMemberThatStaysInItsOldGeneration` keeps that mutant. |
+| Torture's audit of `status`, on crowded cores | It [no longer goes blind](flaky-tests.md#an-audit-of-status-that-went-blind). | It finds more, and nothing changes where routes come within 1 s and no lie is under way. |
+| The three tests of witnesses at level 1 | Each has a twin at the newest level, whose name ends in `ByTheRoll`. The restore must be refused, and goes on once the nodes run that the old scene started after it. For the suspended pair that is the witness, so no range waits for it. The other assertions are shared. | Each passed on 25 fresh seeds, and on real processes. No fix was undone for them. |
+| The tests of package `cores` | `TestLoopsComeBackWhenANeighbourLeavesDuringThePeak` | |
+| The tests of the heap | `TestASmallHeapGetsItsWholeBudgetOfGarbage` demands nine tenths again, now of both budgets. | |
+| `TestTheMembersShareAPeakFromItsFirstSecond` | It bounds the moves in each of three seconds again. | |
+| `TestALinkBacksOffIfItsSessionsDoNotLast` | `TestALinkOpensEverMoreSeldomIfItsSessionsDoNotLast` times a link's Opens, in simulated time. | It catches the same mutant. |
+| `TestAFileThatIsDamagedGivesNoOlderRoute` | The damaged member's own map must become whole again. If it has handed over, it is elected anew. | |
+
+These stay as they are:
+
+| what checks less | why |
+|---|---|
+| No member returns on its old disk after a recovery without a roll, on real processes. The storm with copies has no operator who names members falsely. | The promises exclude both. |
+| No new storage node follows an old leader's raw writes. | Servers of 0.1.1 are refused. |
+| `TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk` does not check the command that `status` prints. | No range waits in its scene now. Six other tests of `safety` check that command. |
+| No mutant takes the spread of handshakes out of the client. | **Not restored.** It costs time, and no right answer. |
+
+## A second reading, from the split of `Node` to the gathering of gateways
+
+A model that wrote none of them read the diff of every test, mutant and simulator that was changed or deleted between 1162a21f and 47c6e0f9. Earlier readings cover the changes before that. Its verdicts are model-labelled, and it ran nothing for them.
+Of the tests, fuzzers and examples of 34cd99f6, 45 are gone at 47c6e0f9, and this file names each.
+
+| change | as strict? |
+|---|---|
+| The judge of evicted nodes | Yes for any disk that was never damaged, and at the end of a run, when nothing is paused. A damaged disk that is wrongly set aside during a peer's pause is now excused. That costs a copy and no answer, and the judge cannot see into a socket. |
+| The state "a list brings a term that was missed" | Yes. `TestSimulatorWithRestingRanges` demands it in every run. Few of its seeds reach it, so a change to the storage node may fail that test for no fault. The remedy is then a storm that reaches it more often. |
+| Half of the runs that switch levels stay at level 2 | Yes. Resting runs always go on, since they need the newest level. |
+| `TestNoPrimaryKeyCommitsAcrossARebuildElsewhere` | Stricter. |
+| The rolling upgrade | Yes. Each refusal must still come with its own words, and a command that succeeds fails the test at once. |
+| The two tests of rows that compress well | Yes while the test's process gets a core. Their bug is a copy that never ends, which a stretched limit still shows. |
+| `TestAnOperatorsCommandDoesNotGoToARevokedMember` | Stricter. Its four new rounds ignore the exit code, but not an action at the thief, and the ten old rounds are unchanged. |
+| `TestAFollowerPassesOnAScanOfAllRoutes`, `TestInheritedCopiesReachThePlannerWithinBounds` | Yes. The assertions are the same. |
+| Not named above: two scenes of fixed bugs lost their marks, and are played once | Yes. A marked test must fail, so these now demand more. Both came after 34cd99f6. |
+| Not named above: the mutants and tests that follow the split of `leadership.Node` | Yes. Each edits the same condition in its new place. `FuzzAStrangersMessage` moved to a file of its own. |
+| Not named above: `TestStarvedThreadsGetMoreCores`, and the mutant of `TestANeighboursCollectionsDoNotKeepALoopLent` | Yes. The count of calm reviews went, so the first spells out its numbers, and the second demands more idle time. |
+| Not named above: `TestAnApplicantWaitsAtTheGateAndIsToldSo` uses up the extra time first, and the pacer's tests have a larger capacity | Yes. Each follows a change of the product, with the same assertions. |
+| Not named above: `TestANodeIsLostAndReturnsWithoutWakingARange` has 800 ranges for 768, and a check of quotes no longer stops at a test's first mutant | Stricter. |
