@@ -70,6 +70,8 @@ type Calls struct {
 
 type openCall struct {
 	serial uint64
+	// isUnderWay says that an errand has got LookupUnderWay. The lock of Calls guards it.
+	isUnderWay bool
 	// These are written under the lock of Calls, and only before done is closed.
 	result []byte
 	err    error

@@ -179,8 +179,9 @@ func (c *Calls) nextErrand(keys []byte) []byte {
 }
 
 // runErrand is exchange for a datagram. A retry is a new Lookup, and the first answer counts. The
-// first may be a datagram, if the budget allows it soon. The last goes over a connection, since the
-// path may drop only large datagrams.
+// first retry is a datagram too. The last goes over a connection, since the path may drop only
+// large datagrams. But while the frontend answers the first retry with LookupUnderWay, nothing has
+// been lost, and a fleet's handshakes would only delay it further.
 func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte, error) {
 	errand, err := c.sendErrand(keys)
 	if err != nil {
@@ -190,49 +191,82 @@ func (c *Calls) runErrand(ctx context.Context, keys []byte, retry Retry) ([]byte
 	began := time.Now()
 	late := time.NewTimer(retry.After)
 	defer late.Stop()
-	// Until these retries are made, their done is nil and blocks.
-	again := new(openCall)
-	last := new(openCall)
+	retries := c.noRetries()
+	defer retries.end()
 	for {
 		select {
 		case <-errand.done:
 			return errand.result, errand.err
-		case <-again.done:
-			return again.result, again.err
-		case <-last.done:
+		case <-retries.again.done:
+			return retries.again.result, retries.again.err
+		case <-retries.last.done:
 			c.mu.Lock()
 			c.errands.noteLoss()
 			c.mu.Unlock()
-			return last.result, last.err
+			return retries.last.result, retries.last.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-late.C:
 		}
+		wait := retry.After
 		mayBeQueued := time.Since(began) < 3*c.Backlog()
-		if mayBeQueued || !retry.IsAllowed() {
-			late.Reset(retry.After)
-			continue
-		}
-		if again.done != nil || time.Since(began) > 4*retry.After || c.prefersConnection() {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			last.done = make(chan struct{})
-			if !c.session.HasConnection() {
-				c.errands.session.Doubt()
+		switch {
+		case retries.areNeedless():
+			retries.end()
+			retries = c.noRetries()
+			wait = min(time.Since(began), RetryAfter)
+		case retries.last.done != nil: // Only a late LookupUnderWay could change anything.
+		case mayBeQueued || !retry.IsAllowed(): // It is too early.
+		case retries.again.done != nil || c.prefersConnection():
+			retries.makeLast(ctx, keys)
+		default:
+			again, err := c.sendErrand(keys)
+			if err != nil {
+				return nil, err
 			}
-			go func() {
-				last.result, last.err = c.exchange(ctx, Lookup, keys)
-				close(last.done)
-			}()
-			continue
+			retries.again = again
+			wait *= 2
 		}
-		again, err = c.sendErrand(keys)
-		if err != nil {
-			return nil, err
-		}
-		defer c.abandon(again)
-		late.Reset(2 * retry.After)
+		late.Reset(wait)
 	}
+}
+
+// errandRetries are those of one errand. Until each is made, its done is nil and blocks.
+type errandRetries struct {
+	calls *Calls
+	// again is a datagram, and last goes over a connection.
+	again, last *openCall
+	cancelLast  context.CancelFunc
+}
+
+func (c *Calls) noRetries() errandRetries {
+	return errandRetries{calls: c, again: new(openCall), last: new(openCall), cancelLast: func() {}}
+}
+
+func (r *errandRetries) makeLast(ctx context.Context, keys []byte) {
+	c := r.calls
+	last := r.last
+	ctx, r.cancelLast = context.WithCancel(ctx)
+	last.done = make(chan struct{})
+	if !c.session.HasConnection() {
+		c.errands.session.Doubt()
+	}
+	go func() {
+		last.result, last.err = c.exchange(ctx, Lookup, keys)
+		close(last.done)
+	}()
+}
+
+// areNeedless says that the frontend still had the errand when the first retry came.
+func (r *errandRetries) areNeedless() bool {
+	r.calls.mu.Lock()
+	defer r.calls.mu.Unlock()
+	return r.again.isUnderWay
+}
+
+func (r *errandRetries) end() {
+	r.calls.abandon(r.again)
+	r.cancelLast()
 }
 
 // prefersConnection says that a retry should go there at once: the session is a connection's, or
@@ -278,6 +312,10 @@ func (c *Calls) TakeRoutes(f Frame) {
 	if queued > c.recentBacklog() {
 		c.backlog = queued
 		c.backlogAt = time.Now()
+	}
+	if f.Body[routesWaitSize] == LookupUnderWay {
+		call.isUnderWay = true
+		return
 	}
 	c.errands.penalty = 0
 	call.result = slices.Clone(f.Body[routesWaitSize:])

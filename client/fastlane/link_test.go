@@ -32,7 +32,9 @@ type rig struct {
 	// connections have been made. The frontend no longer answers on the first forgotten of them.
 	connections, forgotten int
 	spread                 time.Duration
-	ticket                 *HeldTicket
+	// The first lateLookups are answered with LookupUnderWay.
+	lateLookups int
+	ticket      *HeldTicket
 	// heard has the versions of revocations that the gateway was told, and rosters their number.
 	heard   []uint64
 	rosters int
@@ -167,6 +169,9 @@ func (r *rig) serve(p *Packet, n int, from netip.AddrPort) {
 		answer = GoneFor(p, f)
 	case f.Kind == Ping:
 		answer = s.Seal(p, Frame{Kind: Pong, Serial: f.Serial})
+	case f.Kind == Lookup && r.got[Lookup] <= r.lateLookups:
+		body := AppendRoutes(nil, 0, BeginLookupAnswer(nil, LookupUnderWay))
+		answer = s.Seal(p, Frame{Kind: Routes, Serial: f.Serial, Body: body})
 	case f.Kind == Lookup:
 		body := AppendRoutes(nil, 0, noRoutesFor(f.Body))
 		answer = s.Seal(p, Frame{Kind: Routes, Serial: f.Serial, Body: body})
@@ -338,6 +343,22 @@ func TestALinkConnectsForALookupThatIsAlwaysLost(t *testing.T) {
 		r.drops = func(_ uint16, kind Kind) bool { return kind == Lookup }
 	})
 	r.lookUp(s, 1, time.Millisecond)
+}
+
+// The fleet's spread keeps the link from connecting, if the answer to a retry should be late.
+func TestALinkAsksAgainByDatagramForALookupThatIsUnderWay(t *testing.T) {
+	r := newRig(t)
+	s := r.startTicketed()
+	r.do(func() {
+		r.spread = never
+		r.lateLookups = 4
+	})
+	r.lookUp(s, 1, time.Millisecond)
+	r.await("the end of the wish for a connection", func() bool {
+		r.link.mu.Lock()
+		defer r.link.mu.Unlock()
+		return r.link.demand == nil
+	})
 }
 
 func TestALinkDoesNotConnectForACallerThatHasLeft(t *testing.T) {

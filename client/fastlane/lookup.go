@@ -29,6 +29,9 @@ const (
 	LookupRefused = 1
 	// LookupFailed says that another frontend may do better, as when this one reaches no leader.
 	LookupFailed = 2
+	// LookupUnderWay answers only an errand. The frontend has long been at work on another with the
+	// same body, and has dropped this one. Wait for the other's answer, or ask again later.
+	LookupUnderWay = 3
 )
 
 const (

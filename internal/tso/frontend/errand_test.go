@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,6 +43,10 @@ type errandRig struct {
 	// errands and others count the lookups that have been served. Each key's route has a start of
 	// startBytes.
 	errands, others, startBytes atomic.Int32
+	// hold, if it is set, is given each lookup in place of serve.
+	hold atomic.Pointer[func(*Lookup)]
+	// underWay counts the answers that have said LookupUnderWay.
+	underWay atomic.Int32
 }
 
 func listenUDP(t *testing.T, ip string) *net.UDPConn {
@@ -60,6 +65,14 @@ func (r *errandRig) routesFor(keys []byte) (routes []byte) {
 		routes = fastlane.AppendReplica(routes, 4, 5, "node:1")
 	}
 	return routes
+}
+
+func (r *errandRig) take(l *Lookup) {
+	if hold := r.hold.Load(); hold != nil {
+		(*hold)(l)
+	} else {
+		r.serve(l)
+	}
 }
 
 func (r *errandRig) serve(l *Lookup) {
@@ -92,7 +105,7 @@ func (r *errandRig) startFrontend() string {
 		}
 		r.t.Cleanup(fe.Close)
 		fe.TakeCalls(http.NotFoundHandler())
-		fe.TakeLookups(nil, r.serve)
+		fe.TakeLookups(nil, r.take)
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				_, _ = io.ReadFull(conn, make([]byte, len(fastlane.Magic)))
@@ -132,6 +145,9 @@ func newErrandRig(t *testing.T) *errandRig {
 			f, ok := fastlane.Parse(packet.Bytes[:n])
 			s := link.Session()
 			if ok && s != nil && s.Open(packet, &f) && f.Kind == fastlane.Routes {
+				if f.Body[len(f.Body)-1] == fastlane.LookupUnderWay {
+					r.underWay.Add(1)
+				}
 				s.Calls.TakeRoutes(f)
 			}
 		}
@@ -225,6 +241,33 @@ func TestAnErrandThatIsLostIsRetriedOverTheConnection(t *testing.T) {
 	r.lookUp("a late errand without a budget", false, 2, 16, "a")
 }
 
+func TestAnErrandThatRepeatsALateOneIsOnlyToldSo(t *testing.T) {
+	r := newErrandRig(t)
+	held := make(chan *Lookup, fastlane.MaxOpenLookups)
+	hold := func(l *Lookup) { held <- l }
+	r.hold.Store(&hold)
+	var callers sync.WaitGroup
+	ask := func(key string) {
+		body := fastlane.AppendKey(nil, []byte(key))
+		callers.Go(func() {
+			_, _ = r.calls.LookUpByErrand(t.Context(), body, fastlane.Retry{After: time.Hour})
+		})
+	}
+	t.Cleanup(callers.Wait)
+	ask("a")
+	<-held
+	time.Sleep(noticeableWait)
+	ask("a")
+	for r.underWay.Load() == 0 {
+		if len(held) > 0 {
+			t.Fatal("the repeat of a late errand was served")
+		}
+		time.Sleep(time.Millisecond)
+	}
+	r.hold.Store(nil)
+	r.lookUp("another key beside a late one", false, 1, 0, "b")
+}
+
 func TestAnErrandNeedsNoMemoryAndOneIdentityCannotFillTheQueue(t *testing.T) {
 	desk := newErrandDesk(nil)
 	from := new(udp.Socket).AddrOf(netip.MustParseAddrPort("127.0.0.1:1"))
@@ -277,6 +320,7 @@ func TestAnErrandNeedsNoMemoryAndOneIdentityCannotFillTheQueue(t *testing.T) {
 func TestMutantsOfErrandsAreCaught(t *testing.T) {
 	const desk = "internal/tso/frontend/errand.go"
 	const limits = "internal/tso/frontend/session.go"
+	const lookups = "internal/tso/frontend/lookup.go"
 	const caller = "client/fastlane/errand.go"
 	for _, m := range []struct{ file, old, new, says string }{
 		{desk, "from.IP() != e.host", "false", "a foreign address"},
@@ -285,6 +329,8 @@ func TestMutantsOfErrandsAreCaught(t *testing.T) {
 		{desk, "own.Add(1) <= maxOwnErrands", "own.Add(1) > 0", "one identity has queued"},
 		{desk, "e.session.revoked.Load()", "false", "a revoked session's"},
 		{desk, "len(f.Body) > fastlane.MaxErrand", "false", "too long"},
+		{lookups, "s.hasLongHad(l.keys)", "false", "repeat of a late errand"},
+		{lookups, "slices.Equal(l.keys, keys)", "true", "another key beside"},
 		{caller, "len(keys) > MaxErrand", "false", "a long key"},
 		{caller, "len(rest.Rest) == 0", "true", "of which two fit"},
 		{caller, "mayBeQueued || !retry.IsAllowed()", "mayBeQueued", "without a budget"},

@@ -100,6 +100,10 @@ func (s *lookups) take(f fastlane.Frame, from udp.Addr) {
 	l.takenAt = time.Now()
 	if s.errands != nil {
 		s.errands.desk.underWay.Add(1)
+		if s.hasLongHad(l.keys) {
+			l.Answer(fastlane.BeginLookupAnswer(nil, fastlane.LookupUnderWay))
+			return
+		}
 	}
 	if hasRoom := s.replace(nil, l); !hasRoom {
 		l.refuse(fastlane.LookupFailed, errTooManyLookups)
@@ -118,6 +122,16 @@ func (s *lookups) take(f fastlane.Frame, from udp.Addr) {
 	} else if wait >= noticeableWait {
 		s.tellOfBacklog(wait)
 	}
+}
+
+// hasLongHad says that an errand is probably the retry of one that is only late, as while there is
+// no leader. Its caller cannot tell that from a loss, and would next make a connection.
+func (s *lookups) hasLongHad(keys []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.open[:], func(l *Lookup) bool {
+		return l != nil && slices.Equal(l.keys, keys) && time.Since(l.takenAt) >= noticeableWait
+	})
 }
 
 // tellOfBacklog keeps the caller from hedging, which would bring the same lookup back at several
