@@ -22,6 +22,7 @@ func (w *worker) drive() {
 	now := began
 	var idle time.Duration
 	for isIdle := false; now < began+minStint || (!isIdle && now < began+maxStint); {
+		w.retryIfDue(now)
 		isIdle = w.sendDue(now)+w.loop.RunOnce() == 0
 		before := now
 		now = time.Since(w.start)

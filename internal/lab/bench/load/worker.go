@@ -59,7 +59,7 @@ type worker struct {
 	loop              *eventloop.Loop // It is nil unless the clients are polled.
 	spare             chan *tick      // Ticks that have been sent, to be used again.
 
-	// scheduleMu guards the next five fields. The schedule is nil except while run is running.
+	// scheduleMu guards the next six fields. The schedule is nil except while run is running.
 	scheduleMu sync.Mutex
 	// gateways has nil for each that is being restarted.
 	gateways []gateway
@@ -69,6 +69,8 @@ type worker struct {
 	end        time.Duration
 	// droveUntil is when the event loop's last stint ended.
 	droveUntil time.Duration
+	// retryAt is when failed requests are next sent again.
+	retryAt time.Duration
 
 	mu    sync.Mutex // Never held while calling a gateway, which may answer at once.
 	start time.Time
@@ -199,10 +201,8 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 	defer func() { w.schedule = nil }()
 	schedule := w.schedule
 	giveUp := w.end + drainTimeout
-	var (
-		began   time.Duration = 0
-		retryAt time.Duration = -WarmUp
-	)
+	w.retryAt = -WarmUp
+	var began time.Duration
 	for {
 		now := time.Since(w.start)
 		if ctx.Err() != nil && began+tickLength < w.end {
@@ -218,11 +218,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 		default:
 		}
 		w.sendDue(now)
-		if now >= retryAt {
-			// The pause between retries grows by 2 µs for each failed request. Otherwise a client
-			// that refuses every request at once would keep this core busy with retries.
-			retryAt = now + time.Millisecond + time.Duration(w.retry())*2*time.Microsecond
-		}
+		w.retryIfDue(now)
 		w.sent.read(w.gateways, now-began)
 		if now >= began+tickLength {
 			allSent := began+tickLength >= w.end && schedule.next() >= w.end
@@ -382,25 +378,38 @@ func (w *worker) hand(g gateway, tag uint32) bool {
 	return err == nil
 }
 
-// retry sends failed requests again, until their client refuses one. It returns how many attempts
-// have failed since its last call.
-func (w *worker) retry() (failures int) {
+// retryIfDue sends failed requests again, until their client refuses one. After an outage the
+// busiest gateway has millions, so there is no pause while its client takes them all.
+func (w *worker) retryIfDue(now time.Duration) {
+	if now < w.retryAt {
+		return
+	}
 	w.mu.Lock()
 	gateways := slices.Collect(maps.Keys(w.failed))
 	w.mu.Unlock()
+	pause := time.Millisecond
 	for _, gateway := range gateways {
-		for range maxSendsInARow {
-			tag, found := w.takeFailed(gateway)
-			if !found || !w.resend(tag) {
-				break
-			}
+		if w.retry(gateway) == maxSendsInARow {
+			pause = 0
 		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	failures = w.failures
+	// The pause grows by 2 µs for each failed request. Otherwise a client that refuses every
+	// request at once would keep this core busy with retries.
+	w.retryAt = now + pause + time.Duration(w.failures)*2*time.Microsecond
 	w.failures = 0
-	return failures
+}
+
+// retry returns how many of a gateway's failed requests its client has taken.
+func (w *worker) retry(gateway int32) (count int) {
+	for ; count < maxSendsInARow; count++ {
+		tag, found := w.takeFailed(gateway)
+		if !found || !w.resend(tag) {
+			break
+		}
+	}
+	return count
 }
 
 func (w *worker) takeFailed(gateway int32) (tag uint32, found bool) {
