@@ -5,10 +5,12 @@ package client
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,7 +80,7 @@ func (f *feedFile) saveIfDue(e routefeed.Edition) error {
 		go func() {
 			defer f.isSaving.Store(false)
 			f.failure.Store(nil)
-			if err := f.save(e); err != nil {
+			if err := f.save(e.Save); err != nil {
 				f.failure.Store(&err)
 			}
 		}()
@@ -89,21 +91,30 @@ func (f *feedFile) saveIfDue(e routefeed.Edition) error {
 	return nil
 }
 
-func (f *feedFile) save(e routefeed.Edition) error {
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+// save first removes all drafts, since a process that is killed leaves a large one. If a draft is
+// that of a process which shares the directory and is saving now, we save in its place.
+func (f *feedFile) save(write func(io.Writer) error) error {
+	dir := filepath.Dir(f.path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	draft := f.path + ".new"
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	const draftPrefix = feedFileName + ".new"
+	entries, _ := os.ReadDir(dir) // A draft that stays costs only room.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), draftPrefix) {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	draft, err := os.CreateTemp(dir, draftPrefix)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(e.Save(file), file.Close())
-	if err == nil {
-		err = os.Rename(draft, f.path)
+	defer os.Remove(draft.Name()) // The disk may be full.
+	if err := errors.Join(write(draft), draft.Close()); err != nil {
+		return err
 	}
-	if err != nil {
-		_ = os.Remove(draft) // The disk may be full.
+	if err := os.Rename(draft.Name(), f.path); !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	return err
+	return nil
 }
