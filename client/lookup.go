@@ -231,9 +231,13 @@ func (r *Router) hedge(
 			send(detour)
 		}
 	}
+	began := time.Now()
 	sendDue := func() (wait time.Duration) {
+		// An outage leaves a busy gateway with thousands of lookups. If each looked again after
+		// every hedgeDelay, that alone would fill a core, and none of them would ever end.
+		wait = max(hedgeDelay, min(time.Since(began)/4, maxPause))
 		if isHedge && r.mayBeQueued(pending, time.Since(sentAt)) {
-			return max(hedgeDelay, time.Since(sentAt)/4)
+			return max(wait, time.Since(sentAt)/4)
 		}
 		order = r.detours.addTo(order)
 		if isHedge {
@@ -243,7 +247,7 @@ func (r *Router) hedge(
 			sentAt = time.Now()
 		}
 		searchForDetour()
-		return max(hedgeDelay, pause)
+		return max(wait, pause)
 	}
 	var wait time.Duration
 	if first == nil {

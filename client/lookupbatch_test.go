@@ -182,6 +182,22 @@ func TestLookupsOfUnreportedKeysShareOneFrameASecond(t *testing.T) {
 	})
 }
 
+// Each look costs about 2 µs, and the busiest gateway has 8,000 lookups after an outage of 8 s.
+func TestALookupThatWaitsLongLooksForAHedgeOnlyRarely(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{wait: time.Hour}
+		r := leader.router()
+		var looks atomic.Int64
+		r.batches.sessionWith = func(string) lookupSession { return leader }
+		r.detours.areBarred = func() bool { return looks.Add(1) > 0 }
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := r.Refresh(ctx, []byte("k")); err == nil || looks.Load() > 30 {
+			t.Errorf("a lookup has looked for a hedge %d times in 3 s: %v", looks.Load(), err)
+		}
+	})
+}
+
 // The busiest of 10,000 gateways makes a tenth of all lookups. After a pause of the leader, it has
 // more of them waiting than it can send within a lookup's time limit.
 func TestABusyGatewayCatchesUpWithItsLookups(t *testing.T) {

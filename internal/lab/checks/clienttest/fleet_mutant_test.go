@@ -108,6 +108,10 @@ func TestFaultsInTheBudgetOfHedgesAreCaught(t *testing.T) {
 		File: "client/lookup.go", Old: "p.isListedInDoubt && p.leader", New: "false && p.leader",
 		Says: "the frozen leader was asked",
 	}.CaughtBy(t, clientModule, "TestALeaderThatHasLostALookup")
+	mutant.Mutant{
+		File: "client/lookup.go", Old: "min(time.Since(began)/4, maxPause)",
+		New: "min(time.Since(began)/4, 0)", Says: "has looked for a hedge",
+	}.CaughtBy(t, clientModule, "TestALookupThatWaitsLong")
 }
 
 func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
