@@ -103,6 +103,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [conformance](conformance.md) | How anyone's storage node is tested, without taking silence for a refusal. |
 | [notaries](notaries.md) | How a storage node is kept to one history without its peers, and what that costs a write. |
 | [roll](roll.md) | What storage nodes keep so that no recovery rests on a clock, or forgets a rebuild. |
+| [shorter-roll](shorter-roll.md) | Why a roll still lasts 30 s, although 10 s would halve the stall of a reboot beside a lost member. |
 | [asking-the-operator](asking-the-operator.md) | One rule for when a recovery goes on unasked, and what it asks otherwise. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |

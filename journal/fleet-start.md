@@ -88,10 +88,37 @@ with one goroutine as with two, against 0.2 s on the quiet VM. We did not find t
 - That a forgotten flow missed its target because a paced gateway doubts late. A log showed two gateways in five throwing their new session away. Its Opened had come 20 ms late,
   which stretched the wait for the probe, so the link no longer seemed to be in trouble.
 
+## At the whole target
+
+T has a fortieth of the target's ranges. These runs have all 4 million, on the same kind of VM: `bench all --duration 2s --patience 15s --events fleet-start,majority-off,member-restart`. No answer was wrong.
+The builds alternated, and differ only in "client: let an old lookup look for a hedge more rarely". The host withheld over a core in the first run without it. **All three events miss their targets.**
+
+| | without it | with it | target |
+|---|---|---|---|
+| `fleet-start`: all served after, s | 7.1, 5.5, 5.0 | 6.5, 5.7, 4.8 | 3 |
+| Its longest wait of a started gateway, ms | 438, 346, 255 | 623, 435, 88 | unchanged |
+| `majority-off`: all served after the members start, s | unfinished at 15, 4.8, 4.5 | 3.5, 3.1, 2.9 | |
+| Its usual p99 is back after, s | unfinished at 15, in all three | 10.0, 10.0, 11.5 | 2 |
+| Its longest lookup, of which 10 s are the outage, s | 23, 22, 19 | 14.5, 14.0, 13.5 | |
+| `member-restart`: nine in ten are back after, s | not reached | 1.7, 1.6, 1.7 | 1 |
+
+The start took 5.0 to 6.6 s in five more runs. It admits about 2,000 gateways a second, where the gate's floor would allow 5,000, and the members use 8 of their 10 cores. So the roofline above stands, and we changed nothing in first contact.
+
+Three more runs of G, before these changes, took 13.9 to 15.7 s, and 3.0 to 3.3 s with saved tickets. Gateways were back at a restarted member after 0.8 to 1.6 s. In the start without tickets, served gateways waited for up to 1.3 s, and the generator's own lag had a p99 of up to 0.24 s.
+
 ## After two members were off
 
-`majority-off` still takes 6 to 9 s to the usual p99. Timestamps resume about a second after the members start. The generator then delivers the 22 million requests that have waited, at up to 11 million a second,
-and for longer at the busiest gateway's one core. We did not change the generator to drop them, so the row still says little about the members.
+In T, `majority-off` took 6 to 9 s to the usual p99, and we blamed the generator, which must deliver the 22 million requests that have waited. At the whole target it had not ended after 30 s, in three runs of three. There were three causes.
+
+| cause | what its cure gained by itself |
+|---|---|
+| [Every gateway made a handshake](bugs/late-lookups-draw-handshakes.md) for its late lookup. | A member held 1,100 to 1,900 descriptors in three runs, against 10,800 and 10,900. The recovery was no quicker. |
+| The generator sent refused requests again at 1,024 for each turn of one goroutine. | A second after most of the backlog had gone, under 100,000 requests were overdue in three runs, against 3.6 and 3.9 million in two. This changes the measure, and not the product. |
+| [Waiting lookups filled the busiest gateway's core.](bugs/waiting-lookups-fill-a-core.md) | The event ends, as the table above shows. Without it, one run in eleven did. |
+
+We first guessed that the handshakes were the cause, and then the generator. The timeline had misled us: a starved worker's ticks are merged by their number, so its answers showed seconds too early, and it then seemed to have fallen silent.
+
+Of the 3 s until all are served, the backlog takes one to two. For 7 s more, the p99 stays above twice the usual. The two members load 4 million routes in that time, on the same ten cores. That this is the cause is inferred, from a profile of a smaller run.
 
 ## One chooser of paths was not built
 

@@ -460,6 +460,9 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [lookups-feed-overload](lookups-feed-overload.md): late lookups of routes made a slow group slower.
 - [next-leader-without-dns](next-leader-without-dns.md): while DNS was down, a gateway could not reach a range's next leader.
 - [own-datagrams-are-heard](own-datagrams-are-heard.md): a client took its own requests for answers, and got no timestamp.
+- [late-lookups-draw-handshakes](late-lookups-draw-handshakes.md): an outage made every gateway connect to a member.
+- [shared-draft-of-routes](shared-draft-of-routes.md): gateways that shared a state directory showed a `SaveErr`.
+- [waiting-lookups-fill-a-core](waiting-lookups-fill-a-core.md): after an outage, a busy gateway never caught up.
 - [piling-lookups](piling-lookups.md): lookups that the leader could not answer grew until they took timestamps down.
 - [probes-copied-to-tcp](probes-copied-to-tcp.md): a large fleet copied its probes to TCP, which kept the members' links full.
 - [purge-by-key-leaves-piece](purge-by-key-leaves-piece.md): after a purge by key, a member that lagged gave out the route of a range that had been merged away.

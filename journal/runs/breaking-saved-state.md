@@ -44,7 +44,7 @@ The cluster had 3,000 ranges, of which 70 were split meanwhile. Each route of th
 | Of another cluster, with the same addresses and certificates | 2 | 38 |
 | **20 GB of zeros, or a named pipe** | 2 | [no feed; fixed](../bugs/feed-waits-for-hung-file.md) |
 
-Clients that save into one directory at the same moment can show a `SaveErr` about `routes.new`, which another has just renamed.
+Clients that save into one directory at the same moment can show a `SaveErr` about `routes.new`, which another has just renamed. That [has been fixed](../bugs/shared-draft-of-routes.md).
 
 ## A member's route file
 

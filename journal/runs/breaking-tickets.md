@@ -11,7 +11,7 @@ No run gave a wrong timestamp, route or balance. These were found:
 | A node with later data was let in once the clock had passed it. | [Fixed](../bugs/clock-lets-later-node-in.md). It was shown in a simulated test only. |
 | `status` said HEALTHY after a mistaken `init --cluster-id`. | [Fixed](../bugs/status-misses-inherited-nodes.md), and seen to say DEGRADED on the real programs. |
 | After a renewal of the members' certificates, lookups failed for up to 9 s. | [Fixed](../bugs/renewal-keeps-old-connection.md). |
-| A gateway that reaches a replaced majority and a relay, but not the recovered group, gets timestamps and **no routes** (43 s, until the cut ended). | Open, and in the README. The client of 0.2.0 does the same. The cause was not traced. |
+| A gateway that reaches a replaced majority and a relay, but not the recovered group, gets timestamps and **no routes** (43 s, until the cut ended). | Open, and in the README. The client of 0.2.0 does the same. From the code, and not tested: the old members answer its probes and name a leader, which is the evidence on which a Router takes no detour (`detours.claimTry`). Dropping that rule would let a busy leader draw a fleet's tunnels. |
 | The threat model said that a ticket's thief can only read. | It now says that they can pose as the frontend. |
 
 ## Tickets, from 38b5056d to fbb893e5
