@@ -529,6 +529,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [stock-start](stock-start.md): a stock client never starts if it cannot reach a relay that it was never given.
 - [tombstone-returns](tombstone-returns.md): running stock clients never used a removed node that a restore let return.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.
+- [pings-close-timestamp-stream](pings-close-timestamp-stream.md): a gRPC client that pings as it reads could lose its connection.
 - [wrapped-client-gives-zero](wrapped-client-gives-zero.md): PD's wrapped client gave timestamp 0, with no error, when its gateway shut down.
 
 ## Certificates and revocation

@@ -309,6 +309,27 @@ func TestAProbeIsAnsweredOnceGRPCHasDataToSend(t *testing.T) {
 	}
 }
 
+// The answer to a ping can overtake a frame that has its window but is not yet written. That frame
+// draws another ping, which grpc-go would count against the client. A further one is for grpc-go.
+func TestAFrameThatAPingsAnswerOvertakesStillEarnsAPing(t *testing.T) {
+	client := &script{says: bytes.NewReader(opening(firstWindow))}
+	c := newConn(client, New(tsoMethod))
+	io.Copy(io.Discard, c)
+	c.stream.headersSent = true
+	for range 10 {
+		c.stream.reserve(1)
+	}
+	ping := appendFrame(nil, http2.FramePing, 0, 0, []byte("12345678"))
+	ack := appendFrame(nil, http2.FramePing, http2.FlagPingAck, 0, []byte("12345678"))
+	client.says = bytes.NewReader(bytes.Repeat(ping, 3))
+	if seen, _ := io.ReadAll(c); !bytes.Equal(seen, ping) {
+		t.Fatalf("of three pings, grpc-go saw %d", bytes.Count(seen, ping))
+	}
+	if !bytes.Equal(client.heard.Bytes(), bytes.Repeat(ack, 2)) {
+		t.Fatalf("sent %q", client.heard.Bytes())
+	}
+}
+
 func TestTheLastMessageLeavesWithTheStatus(t *testing.T) {
 	client := &script{says: bytes.NewReader(opening(firstWindow))}
 	c := newConn(client, New(tsoMethod))

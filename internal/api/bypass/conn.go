@@ -55,9 +55,14 @@ type conn struct {
 	heldBack []byte
 	// owesBDPAck says that the client's last bdpPing has not been answered.
 	owesBDPAck bool
-	// pingEarned says that we have sent DATA since the client's last ping.
-	pingEarned bool
+	// pingsEarned counts our DATA frames that the client has not yet followed with a ping.
+	pingsEarned int
 }
+
+// maxPingsEarned bounds the pings that a client can save up. One would be too few: a frame counts
+// before it is written, so it can leave behind the answer to an earlier frame's ping, and the
+// client then pings for it too. Only one frame is in that state at a time.
+const maxPingsEarned = 2
 
 // bdpPing is the payload of the ping with which a grpc-go client estimates the bandwidth-delay
 // product (BDP). The client sends one whenever it gets DATA, unless its last is unanswered. With
@@ -190,9 +195,9 @@ func (c *conn) arrived(f frame) ([]byte, error) {
 func (c *conn) pingArrived(f frame) ([]byte, error) {
 	c.mu.Lock()
 	held := c.stream != nil && string(f.payload()) == bdpPing
-	earned := c.pingEarned
+	earned := c.pingsEarned > 0
 	c.owesBDPAck = c.owesBDPAck || held
-	c.pingEarned = false
+	c.pingsEarned = max(c.pingsEarned-1, 0)
 	c.mu.Unlock()
 	switch {
 	case held:

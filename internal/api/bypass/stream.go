@@ -244,7 +244,7 @@ func (s *stream) spendWindow(bytes int64) {
 	s.window -= bytes
 	s.conn.window -= bytes
 	s.conn.borrowed += bytes
-	s.conn.pingEarned = true
+	s.conn.pingsEarned = min(s.conn.pingsEarned+1, maxPingsEarned)
 }
 
 // write closes the connection if it fails, since half a frame may have left.
