@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -100,6 +101,9 @@ func TestRedialsStayPromptWhileAFrontendIsDeadOrFrozen(t *testing.T) {
 }
 
 func TestAFleetConnectsToAMemberAtAFixedRate(t *testing.T) {
+	// In Go 1.26 all timers of a synctest bubble share one context of the race detector, which
+	// crashes when thousands of them fire on several threads at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const wantPerS = 1250
 	for _, size := range []int{2500, 10_000} {
 		synctest.Test(t, func(t *testing.T) {

@@ -57,7 +57,7 @@ func newOneRange(t *testing.T) (*oneRange, Config) {
 		Issued: kvapi.NewIssued(now, func(context.Context) (uint64, error) { return 1 << 40, nil }),
 		Read: func(_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) error,
 		) error {
-			return use(db, r.state)
+			return use(db, r.currentState())
 		},
 	}
 }
@@ -91,8 +91,15 @@ func (r *oneRange) Propose(_ context.Context, _ kvapi.Route, command []byte) (mv
 func (r *oneRange) Read(
 	_ context.Context, _ kvapi.Route, use func(pebble.Reader, mvcc.Range) (mvcc.Load, error),
 ) error {
-	_, err := use(r.db, r.state)
+	_, err := use(r.db, r.currentState())
 	return err
+}
+
+// currentState takes the mutex, since a search resolves several transactions at once.
+func (r *oneRange) currentState() mvcc.Range {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
 }
 
 func (r *oneRange) write(request mvcc.Write) {
