@@ -2,6 +2,7 @@
 
 In a group of three, a member that reboots beside a lost one stops timestamps for 33 to 37 s. Most of that is the wait for [the roll](roll.md) to run out, in case the rebooted member is a copy whose original still runs.
 Three constants would halve that. **We kept today's,** because the shorter roll stops timestamps in faults that are now ridden out.
+The other design is "roll: let a roll last 10 s", which "roll: let a roll last 30 s again" removes.
 
 | | today | the shorter roll |
 |---|---|---|

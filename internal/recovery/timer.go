@@ -14,7 +14,7 @@ import (
 
 const (
 	// leastStuck leaves time for an election, and for members that start one after another.
-	leastStuck = 3 * time.Second
+	leastStuck = 10 * time.Second
 	// afterReturn is the least wait once a majority is heard again. The rest, or a leader, may be
 	// just behind, and a survey makes every storage node call every member.
 	afterReturn = 2 * time.Second

@@ -14,7 +14,7 @@ const (
 	// how often it is renewed. Without the reserve, that leaves 25 to 30 s in which keepers may be
 	// away, and it is as long that a recovery may have to wait.
 	leadMillis  = int64(leadership.RollValidity/time.Millisecond) + leadership.ReserveMillis
-	renewMillis = 2000
+	renewMillis = 5000
 	// spareIDs is how far the horizon is at least ahead of the last ID.
 	spareIDs = 1 << 24
 

@@ -23,7 +23,7 @@ import (
 // journal/bugs/old-majority-drops-pauses.md.
 
 // RollValidity is how long a roll lets a group serve.
-const RollValidity = 10 * time.Second
+const RollValidity = 30 * time.Second
 
 // applyOwnHorizon follows a command of this leader's that has published or settled a roll.
 func (n *Node) applyOwnHorizon(before State) {
