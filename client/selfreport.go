@@ -9,14 +9,16 @@ import (
 	"hash/maphash"
 	"os"
 	"path/filepath"
-	"reflect"
-	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/zone"
 )
+
+// release is this module's version. Go's build information would say "(devel)" in every program
+// that is built in a workspace, as the released agent is.
+const release = "0.3.0"
 
 // WithName sets the name by which `meridian status` and `meridian gateway list` know the gateway.
 // It is printable text of up to 128 bytes. The default is PROGRAM@HOSTNAME.
@@ -43,7 +45,7 @@ func (r *selfReporter) introduce(name string, in zone.Name, seed maphash.Seed) e
 		ID:      maphash.String(seed, "ID"),
 		Name:    cmp.Or(name, fit(programName()+"@"+hostname, fastlane.MaxGatewayName)),
 		Zone:    string(in),
-		Version: fit(moduleVersion, fastlane.MaxGatewayVersion),
+		Version: release,
 	}
 	return nil
 }
@@ -54,18 +56,6 @@ func programName() string {
 	}
 	return filepath.Base(os.Args[0])
 }
-
-// moduleVersion is the version of this module that the program was built with.
-var moduleVersion = func() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		for _, module := range build.Deps {
-			if module.Path == reflect.TypeFor[Option]().PkgPath() {
-				return module.Version
-			}
-		}
-	}
-	return ""
-}()
 
 // fit makes a text that nobody has chosen acceptable in a report.
 func fit(text string, maxBytes int) string {

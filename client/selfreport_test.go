@@ -115,6 +115,13 @@ func TestAGatewaysNameIsPrintableText(t *testing.T) {
 	}
 }
 
+func TestAGatewayReportsTheReleaseHoweverItWasBuilt(t *testing.T) {
+	var r selfReporter
+	if err := r.introduce("", "", maphash.MakeSeed()); r.report.Version != release {
+		t.Errorf("the version is %q: %v", r.report.Version, err)
+	}
+}
+
 func BenchmarkCountingAWait(b *testing.B) {
 	var counts waitCounts
 	for wait := time.Duration(0); b.Loop(); wait += 997 {

@@ -85,3 +85,13 @@ func TestTheChangelogBeginsWithThisRelease(t *testing.T) {
 		t.Errorf("the first heading is %q, but the programs say %s", first, version.Release)
 	}
 }
+
+// The client is a module of its own, so it cannot import the programs' version.
+func TestTheClientNamesThisRelease(t *testing.T) {
+	source, err := os.ReadFile("../../client/selfreport.go")
+	labtest.Must(t, err)
+	want := `const release = "` + version.Release + `"`
+	if !strings.Contains(string(source), want) {
+		t.Errorf("client/selfreport.go lacks the line: %s", want)
+	}
+}
