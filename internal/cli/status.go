@@ -152,16 +152,16 @@ func printPromises(promises []health.Promise) {
 		return
 	}
 	fmt.Println()
-	t := newTable("WITH THESE NODES", "PROMISE (see docs/writing-a-node.md)")
+	t := newTable("PROMISE (see docs/writing-a-node.md)", "HOLDS WITH THESE NODES")
 	defer t.Flush()
 	for _, p := range promises {
 		verdict := "yes"
 		if len(p.Lacking) > 0 {
-			verdict = "undeclared by " + words.Count(len(p.Lacking), "node")
+			verdict = "no: undeclared by " + words.Count(len(p.Lacking), "node")
 		} else if !p.Holds {
-			verdict = "no roll"
+			verdict = "no: there is no roll (see docs/recovery.md)"
 		}
-		t.row(verdict, p.Text)
+		t.row(p.Text, verdict)
 	}
 }
 
