@@ -668,3 +668,5 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [verdict-on-timestamps](verdict-on-timestamps.md): `status` called timestamps unavailable while they flowed.
 - [waits-not-told](waits-not-told.md): only `explain` said what a drain, a repair or a maintenance waited for.
 - [zones-without-racks](zones-without-racks.md): `status` said that any zone could be lost, but not a rack.
+- [agent-has-no-version](agent-has-no-version.md): `gateway list` gave the released agent's version as "(devel)".
+- [promise-reads-as-kept](promise-reads-as-kept.md): `status` seemed to say that a cluster without a roll needs no right clock.
