@@ -107,6 +107,9 @@ func (l *lab) startLoad() {
 	l.takeStockTimestamps("stock")
 	each(l.members, l.probe)
 	l.probe(l.relay)
+	if !l.hasData() {
+		return
+	}
 	l.lookUpRoutes()
 	l.useRegisters()
 	l.insertKeys()

@@ -68,6 +68,10 @@ var controls = map[string]func(r *record){
 		o := r.plant(op{Kind: kindRead})
 		r.declare(keysStopped, o.Sent, o.Got)
 	},
+	"P4/votes": func(r *record) {
+		r.plant(op{Kind: kindCounted, Key: "control", Value: 1})
+		r.plant(op{Kind: kindTerm, Key: "control", Value: 1})
+	},
 	"P5/moves": func(r *record) {
 		o := r.plant(op{Kind: kindMove, Key: "replica-lost"})
 		r.declare(storesWell, o.Sent, o.Got)

@@ -230,6 +230,9 @@ func (l *lab) insertWith(c *txn.DB, via string, prefix int) {
 
 // readBack looks for every acknowledged insert, with a new client.
 func (l *lab) readBack() {
+	if !l.hasData() {
+		return
+	}
 	c := l.newDB()
 	r := l.snapshot()
 	for inserts := range slices.Chunk(r.answered(kindInsert), 2000) {
@@ -362,9 +365,12 @@ func (l *lab) awaitEveryClient() {
 				served[string(o.Kind)] = true
 			}
 		}
-		needed := []string{"gateway", "tcp", "stock", "router", "txn", "batches",
-			"client@relay", "grpc@relay",
-			string(kindID), string(kindRoute), string(kindTransfer), string(kindAudit)}
+		needed := []string{"gateway", "tcp", "stock", "batches", "client@relay", "grpc@relay",
+			string(kindID)}
+		if l.hasData() {
+			needed = append(needed, "router", "txn",
+				string(kindRoute), string(kindTransfer), string(kindAudit))
+		}
 		needed = slices.DeleteFunc(needed, func(name string) bool { return served[name] })
 		if len(needed) > 0 {
 			return fmt.Sprint("nothing succeeds for ", needed)

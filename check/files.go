@@ -168,16 +168,27 @@ func dropUnsyncedWrites(l *lab) {
 	l.settle()
 }
 
-// cutAllPower cuts the power of every server at once, so that each file system keeps only what had
-// reached its device. A file that is written just before, and not synced, shows that.
 func (l *lab) cutAllPower() []*machine {
+	servers := without(l.machines, l.relay)
+	l.hold(l.between(second, 5*second), "the cluster goes on")
+	l.cutPower(servers)
+	return servers
+}
+
+// killAtOnce ends all the servers before it waits for any.
+func (l *lab) killAtOnce(servers []*machine) {
+	each(servers, func(m *machine) { m.signal(unix.SIGKILL) })
+	each(servers, (*machine).kill)
+}
+
+// cutPower cuts the power of these servers at once, so that each file system keeps only what had
+// reached its device. A file that is written just before, and not synced, shows that.
+func (l *lab) cutPower(servers []*machine) {
 	const (
 		shutDown        = 0x8004587d // This is the ioctl EXT4_IOC_SHUTDOWN.
 		withoutFlushing = 2
 	)
-	servers := without(l.machines, l.relay)
-	l.hold(l.between(second, 5*second), "the cluster goes on")
-	each(servers, func(m *machine) { m.signal(unix.SIGKILL) })
+	l.killAtOnce(servers)
 	each(servers, (*machine).powerOff)
 	survivors := 0
 	for _, m := range servers {
@@ -196,7 +207,6 @@ func (l *lab) cutAllPower() []*machine {
 	if survivors == len(servers) {
 		l.observe("harness", "the power cut dropped no unsynced write")
 	}
-	return servers
 }
 
 // cutPowerOverSlowLinks reboots all members while their logs take long to reach one of them. Puts

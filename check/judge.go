@@ -54,6 +54,7 @@ var judges = []judge{
 	{"P4/bank", judgeBank},
 	{"P4/commits", judgeCommits},
 	{"P4/lease", judgeLease},
+	{"P4/votes", judgeVotes},
 	{"P5/moves", judgeMoves},
 	{"P6/budget", judgeBudget},
 	{"P9/too-good", judgeOptimism},

@@ -32,6 +32,7 @@ type lab struct {
 	keepersLeft  time.Duration // It is when most storage nodes went away, or 0.
 
 	machines, members, stores []*machine
+	agents                    []*machine
 	relay                     *machine
 	filtered                  map[*machine]bool
 	addrs                     atomic.Value // It holds the members' addresses, for the clients.
@@ -366,7 +367,7 @@ func (l *lab) clientsLack(since time.Duration) string {
 			served["timestamps"] = true
 		}
 	}
-	if len(served) <= registers {
+	if !served["timestamps"] || (l.hasData() && len(served) <= registers) {
 		return fmt.Sprintf("clients get only %v", served)
 	}
 	return ""
@@ -377,6 +378,9 @@ func (l *lab) clientsLack(since time.Duration) string {
 func (l *lab) settle() {
 	since := l.now()
 	l.await("becoming healthy", func() string {
+		if !l.hasData() {
+			return l.membersLack() + l.clientsLack(since)
+		}
 		return l.membersLack() + l.rangesLack() + l.clientsLack(since)
 	})
 	l.noteKeepersBack()
@@ -420,6 +424,10 @@ func (l *lab) found() {
 	}
 	l.await("founding", l.membersLack)
 	each(without(l.machines, l.members...), (*machine).start)
+	if !l.hasData() {
+		l.foundKeepers()
+		return
+	}
 	l.insist("settings set merge_bytes=0 repair_wait=%[1]v rack_wait=%[1]v", l.repairWait)
 	l.await("the first range", l.rangesLack)
 	for i := 1; i < registers; i++ {

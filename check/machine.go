@@ -59,6 +59,9 @@ func makeNetwork() {
 		ip addr add %s/24 dev lan; ip link set lan up`, clientsIP)
 }
 
+// certifiedAs has the roles whose certificates name another.
+var certifiedAs = map[string]string{"agent": "gateway", "keeper": "store"}
+
 func (l *lab) newMachine(name, role string) *machine {
 	m := &machine{lab: l, name: name, role: role, holder: name, binary: l.binary}
 	m.zone = l.nextZone(role)
@@ -70,7 +73,7 @@ func (l *lab) newMachine(name, role string) *machine {
 		nsenter --net=/run/netns/%[1]s sh -ec '
 			ip link set lo up; ip addr add %[2]s/24 dev eth0; ip link set eth0 up'`, name, m.ip)
 	l.machines = append(l.machines, m)
-	l.issue(role, name, m.ip)
+	l.issue(cmp.Or(certifiedAs[role], role), name, m.ip)
 	return m
 }
 
@@ -115,18 +118,25 @@ func (m *machine) start() {
 		args = append(args, "--addr", cmp.Or(m.seeds, l.memberAddrs()))
 	case "relay":
 		args = append(args, "relay", "--addr", l.memberAddrs())
+	case "keeper":
+		args = append(args, "keeper", "--data", m.disk, "--labels", m.labels())
+		args = append(args, "--addr", l.memberAddrs())
+	case "agent":
+		args = append(args, "agent", "--socket", m.socket(), "--addr", l.memberAddrs())
 	}
-	args = append(args, "--listen", m.addr())
+	if m.role != "agent" {
+		args = append(args, "--listen", m.addr())
+	}
 	args = append(args, m.flags...)
 	if m.zone != "" && m.role != "store" {
 		args = append(args, "--zone", m.zone)
 	}
-	if (l.trustsRelays || !l.tls) && m.role != "store" {
+	if (l.trustsRelays || !l.tls) && (m.role == "member" || m.role == "relay") {
 		args = append(args, "--trust-relays")
 	}
 	if l.tls {
 		args = append(args, "--certs", l.certs(m.name))
-	} else {
+	} else if m.role != "agent" {
 		args = append(args, "--insecure")
 	}
 	m.mu.Lock()

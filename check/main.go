@@ -287,7 +287,7 @@ func play(s scenario) {
 	endLoad()
 
 	saveRecord(&r, filepath.Join(l.dir, "record.jsonl.gz"))
-	verdict := judgeAll(r)
+	verdict := judgeAll(r, s.hasData())
 	if s.name == liveControl {
 		verdict = judgeLiveControl(verdict)
 	}
@@ -323,7 +323,8 @@ func (l *lab) findPanics() {
 }
 
 // judgeAll tries a judge's control only on a record that has every kind of answer and passes it.
-func judgeAll(r record) result {
+// A record without data has every kind only for the judges of P1 and P2.
+func judgeAll(r record, hasData bool) result {
 	verdict := result{Findings: r.Observed, Answers: map[kind]int{}, Faults: len(r.Faults)}
 	for _, o := range r.Ops {
 		if o.OK {
@@ -333,7 +334,8 @@ func judgeAll(r record) result {
 	for _, j := range judges {
 		found := j.run(&r)
 		verdict.Findings = append(verdict.Findings, found...)
-		if len(found) > 0 || len(r.Observed) > 0 {
+		isOfTime := strings.HasPrefix(j.promise, "P1/") || strings.HasPrefix(j.promise, "P2/")
+		if len(found) > 0 || len(r.Observed) > 0 || (!hasData && !isOfTime) {
 			continue
 		}
 		if j.catchesControl(r, 0) {

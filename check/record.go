@@ -51,6 +51,14 @@ const (
 	kindPayment   kind = "payment"    // A contended transaction raised the count of them to Value.
 )
 
+// These kinds come from the log of the storage node Via. Key is a range, and Value a term.
+const (
+	kindVote    kind = "vote"    // It voted in a list.
+	kindTerm    kind = "term"    // It learned of the term from a list.
+	kindWin     kind = "win"     // It won the term in a list.
+	kindCounted kind = "counted" // By Got, the term's winner had counted its vote.
+)
+
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
 const (
 	kindScan     kind = "scan"     // A scan of keys that never change.

@@ -40,6 +40,9 @@ const (
 // beginsWithPrevious says that it needs the binary of the flag -previous, or else is skipped.
 func (s scenario) beginsWithPrevious() bool { return s.name == twoReleases }
 
+// hasData is false for a cluster that has keepers in place of storage nodes.
+func (s scenario) hasData() bool { return s.storeCount > 0 }
+
 func steps(all ...func(*lab)) []func(*lab) { return all }
 
 // once makes a step that does nothing when the steps repeat, such as one that starts clients.
@@ -56,6 +59,24 @@ func finish(l *lab) { l.isOver = true }
 
 // The scenarios start in this order, so the longest come first, apart from the heavy ones.
 var scenarios = []scenario{
+	{"sites-lists", 5, 7, true, false, never, append(
+		steps(once(leadFromEast), once(openRestingBank), once(collectEagerly)),
+		powerCutsAmidVotes...)},
+	{"sites-lists-five", 5, 7, true, false, never, append(
+		steps(once(useTwoNearZones), once(openRestingBank)), powerCutsAmidVotes...)},
+	{"sites-together", 5, 7, true, false, never, steps(once(useTwoNearZones), once(collectEagerly),
+		once(startAgents), once(restartGateways), loseZoneInFlood("east", cutOff),
+		loseZoneInFlood("west", dead), loseZoneInFlood("far", frozen))},
+	{"keepers", 3, 0, true, false, never, steps(replaceKeepers, storm)},
+	{"keepers-restore", 3, 0, false, false, never, steps(restoreWithKeepers, finish)},
+	{"stranded-nodes", 3, 5, true, false, never, steps(strandNodes, finish)},
+	{"tickets", 3, 3, true, true, never,
+		steps(once(restartGateways), startWithoutTCP, rebindPorts, revokeTickets, storm)},
+	{"agents", 3, 3, true, true, never,
+		steps(once(startAgents), failAgentsAndLeaders, loseTwo, storm, awaitAgents)},
+	{"saved-routes", 3, 4, true, true, never, steps(once(useRealDisks), once(watchRoutes),
+		once(restartGateways), cutPowerUnderRoutes, damageMembers, cutPowerUnderRoutes,
+		recoverAlone, awaitRoutes)},
 	{"gc-lifetime", 3, 4, true, true, 5 * second, steps(once(collectEagerly),
 		abandonTransfers(storm), abandonTransfers(stutterStores), abandonTransfers(recoverAlone))},
 	{"old-disk-six", 3, 6, true, false, 5 * second, steps(oldDiskBesideDeadNode(true),
