@@ -1,7 +1,6 @@
 package main
 
 import (
-	"path/filepath"
 	"time"
 )
 
@@ -28,8 +27,8 @@ func hangLeadersDisk(l *lab) {
 
 func (l *lab) whileDiskHangs(m *machine, do func()) {
 	l.fault("the disk of %s hangs", m)
-	shell("fsfreeze --freeze %s", filepath.Dir(m.disk))
-	defer shell("fsfreeze --unfreeze %s", filepath.Dir(m.disk))
+	shell("fsfreeze --freeze %s", m.fileSystem())
+	defer shell("fsfreeze --unfreeze %s", m.fileSystem())
 	do()
 }
 

@@ -163,6 +163,20 @@ func (l *lab) giveFileSystem(m *machine) {
 	l.settle()
 }
 
+// fileSystem returns the mount that giveFileSystem has made for the server's disk. A disk that was
+// wiped or replaced since lies on the host's own file system, which no fault may freeze or shut
+// down. The scenario is then abandoned.
+func (m *machine) fileSystem() string {
+	mount := filepath.Dir(m.disk)
+	var own, hosts unix.Stat_t
+	must(unix.Stat(mount, &own))
+	must(unix.Stat(m.lab.dir, &hosts))
+	if filepath.Dir(mount) != m.lab.dir || own.Dev == hosts.Dev {
+		panic(abandoned{"harness", m.disk + " has no file system of its own"})
+	}
+	return mount
+}
+
 func dropUnsyncedWrites(l *lab) {
 	each(l.shuffled(l.cutAllPower()), (*machine).start)
 	l.settle()
@@ -192,7 +206,7 @@ func (l *lab) cutPower(servers []*machine) {
 	each(servers, (*machine).powerOff)
 	survivors := 0
 	for _, m := range servers {
-		mount := filepath.Dir(m.disk)
+		mount := m.fileSystem()
 		canary := l.newPath(mount, "canary")
 		must(os.WriteFile(canary, []byte("unsynced"), 0o600))
 		dir, err := os.Open(mount)

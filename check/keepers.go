@@ -34,7 +34,7 @@ func (l *lab) awaitKeepers() {
 		}
 		return ""
 	})
-	l.holdAt("gateway", 11*second, "the keepers get the roll", viaServed)
+	l.hold(11*second, "the keepers get the roll")
 }
 
 // replaceKeepers keeps each one away, and then starts it on an empty disk. The first stays away for

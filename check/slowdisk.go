@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -13,7 +12,7 @@ import (
 // tenths of a second.
 func (l *lab) slowDown(m *machine) (stop func()) {
 	l.fault("the disk of %s is slow", m)
-	mount := filepath.Dir(m.disk)
+	mount := m.fileSystem()
 	ctx, cancel := context.WithCancel(l.load)
 	thawed := make(chan struct{})
 	go func() {
