@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // The scenarios in this file go to the edge of what the documents assume (see the end of
 // PROMISES.md). Each is the fault behind an earlier bug.
@@ -115,7 +118,16 @@ func returnWithForkedLog(l *lab) {
 	disk := l.copyOf(victim.disk)
 	memory := l.copyOf(victim.memory)
 	victim.resume()
-	l.insist("settings set rack_wait=2h")
+	// Keepers that knew of the change would stop the group, so it is only in force, and not saved.
+	l.cut(members, l.stores)
+	l.await("a change that is in force", func() string {
+		l.operate(2*second, "settings set rack_wait=2h --addr %s", former.addr())
+		stdout, _, _ := l.command(15*second, "settings --addr "+former.addr())
+		if !strings.Contains(string(stdout), " 2h0m0s") {
+			return string(stdout)
+		}
+		return ""
+	})
 	l.hold(3*second, "the snapshot ages")
 	each(members[:2], (*machine).kill)
 	victim.useDisk(disk)

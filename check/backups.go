@@ -115,7 +115,7 @@ func (l *lab) foreignBackup() (backup string) {
 	m.start()
 	backup = l.newPath(l.dir, "backup")
 	l.insist("init --addr %s", m.addr())
-	l.insist("backup %s --addr %s", backup, m.addr())
+	l.insist("backup %s --lone-member --addr %s", backup, m.addr())
 	m.kill()
 	return backup
 }

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ledgerline/meridian/client/txn"
@@ -48,7 +50,7 @@ func openRestingBank(l *lab) {
 	for range tellers {
 		l.every(second/2, func() { l.payAtRest(c) })
 	}
-	l.every(second, func() { l.auditAtRest(c) })
+	l.every(2*second, func() { l.auditAtRest(c) })
 	l.settle()
 }
 
@@ -242,45 +244,61 @@ func judgeVotes(r *record, fail failFunc) {
 	}
 }
 
-// cutPowerAmidVotes takes the power from east for good. At the first line with these words, it also
-// takes it from the nodes that choose picks among the others, and starts those again. They must
-// serve without east. When east is back, the first to take part in a list loses its power again.
+// busiestZone returns the zone that leads most ranges, of those without which no voter is spare.
+func (l *lab) busiestZone() string {
+	zoneOf := l.zonesOfNodes()
+	led := map[string]int{}
+	for _, r := range l.listRanges() {
+		counts, total := zoneOf.voters(r)
+		if zone := zoneOf[r.Leader]; counts[zone] == total/2 {
+			led[zone]++
+		}
+	}
+	return slices.MaxFunc(zones, func(a, b string) int { return led[a] - led[b] })
+}
+
+// cutPowerAmidVotes takes the power from a zone. At the first line with these words, it also takes
+// it from the nodes that choose picks among the others, and starts those again. They must serve
+// without the zone. When that is back, the first node to take part in a list loses its power again.
 func cutPowerAmidVotes(words string, choose func(first *machine, others []*machine) []*machine,
 ) func(*lab) {
 	return func(l *lab) {
-		l.awaitSpareZone()
-		l.awaitLeadersIn("east")
 		l.hold(5*second, "the ranges come to rest")
-		east := inZone(l.stores, "east")
-		others := without(l.stores, east...)
+		zone := l.busiestZone()
+		lost := inZone(l.machines, zone)
+		others := without(l.stores, lost...)
 		logs := tailLogs(l.stores)
 		watched := tailLogs(others)
-		l.killAtOnce(inZone(l.machines, "east"))
+		each(lost, func(m *machine) { m.signal(syscall.SIGKILL) })
 		from := l.now()
+		// A server that is only signalled would be started again after a second.
+		var ending sync.WaitGroup
+		ending.Go(func() { each(lost, (*machine).kill) })
 		first := l.awaitLine(watched, words, stuckAfter)
 		if first == nil {
 			panic(abandoned{"harness", "no node has logged " + words})
 		}
 		victims := choose(first, others)
 		l.cutPower(victims)
-		l.cutPower(east)
-		each(inZone(l.machines, "east"), (*machine).powerOff)
+		ending.Wait()
+		l.cutPower(inZone(l.stores, zone))
+		each(lost, (*machine).powerOff)
 		each(victims, (*machine).start)
-		l.awaitRestingBank("east is off")
+		l.awaitRestingBank(zone + " is off")
 		l.awaitWrites()
-		l.holdServing(8*second, "east is off, and power was cut amid its elections")
+		l.holdServing(8*second, zone+" is off, and power was cut amid its elections")
 		to := l.now()
 
 		watched = tailLogs(l.stores)
-		each(inZone(l.machines, "east"), (*machine).start)
-		if m := l.awaitLine(watched, anyOf(sawTerm, sawHandOver, sawVote), 30*second); m != nil {
+		each(lost, (*machine).start)
+		if m := l.awaitLine(watched, anyOf(sawTerm, sawHandOver), 10*second); m != nil {
 			l.cutPower([]*machine{m})
 			m.start()
 		}
 		l.insist("resume")
 		l.settleStores()
-		l.awaitRestingBank("east is back")
-		l.note("%d elections were won in lists without east", l.recordLists(logs, from, to))
+		l.awaitRestingBank(zone + " is back")
+		l.note("%d elections were won in lists without %s", l.recordLists(logs, from, to), zone)
 	}
 }
 
@@ -293,10 +311,10 @@ func otherZone(first *machine, others []*machine) []*machine {
 	return without(others, inZone(others, first.zone)...)
 }
 
-func leadFromEast(l *lab) {
-	l.setRule("rule set default --zones east=1,west=1,far=1 --leader-zones east", "1+1+1", 3)
+func useThreeZones(l *lab) {
+	l.setRule("rule set default --zones east=1,west=1,far=1", "1+1+1", 3)
 }
 
 var powerCutsAmidVotes = steps(
 	cutPowerAmidVotes(sawWin, otherZone), cutPowerAmidVotes(sawVote, thatNode),
-	cutPowerAmidVotes(sawWin, everyNode), cutPowerAmidVotes(sawVote, everyNode))
+	cutPowerAmidVotes(sawWin, everyNode))

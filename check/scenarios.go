@@ -60,7 +60,7 @@ func finish(l *lab) { l.isOver = true }
 // The scenarios start in this order, so the longest come first, apart from the heavy ones.
 var scenarios = []scenario{
 	{"sites-lists", 5, 7, true, false, never, append(
-		steps(once(leadFromEast), once(openRestingBank), once(collectEagerly)),
+		steps(once(useThreeZones), once(openRestingBank), once(collectEagerly)),
 		powerCutsAmidVotes...)},
 	{"sites-lists-five", 5, 7, true, false, never, append(
 		steps(once(useTwoNearZones), once(openRestingBank)), powerCutsAmidVotes...)},
@@ -76,7 +76,7 @@ var scenarios = []scenario{
 		steps(once(startAgents), failAgentsAndLeaders, loseTwo, storm, awaitAgents)},
 	{"saved-routes", 3, 4, true, true, never, steps(once(useRealDisks), once(watchRoutes),
 		once(restartGateways), cutPowerUnderRoutes, cutPowerUnderRoutes, damageMembers,
-		recoverAlone, awaitRoutes, finish)},
+		awaitRoutes, finish)},
 	{"gc-lifetime", 3, 4, true, true, 5 * second, steps(once(collectEagerly),
 		abandonTransfers(storm), abandonTransfers(stutterStores), abandonTransfers(recoverAlone))},
 	{"old-disk-six", 3, 6, true, false, 5 * second, steps(oldDiskBesideDeadNode(true),

@@ -21,7 +21,7 @@ func (l *lab) flood(d time.Duration) (wait func()) {
 	go func() {
 		defer close(done)
 		stdout, stderr, code := l.commandOf(l.binary+"-lab", d+stuckAfter, line)
-		l.note("the flood: exit %d: %q %.400q", code, stdout, stderr)
+		l.note("the flood: exit %d: %.300q %.400q", code, stdout, stderr)
 		if code != 0 {
 			l.observe("P1/flood", "the benchmark exited with %d: %.400s", code, stderr)
 		}
