@@ -257,12 +257,25 @@ func (l *lab) busiestZone() string {
 	return slices.MaxFunc(zones, func(a, b string) int { return led[a] - led[b] })
 }
 
-// cutPowerAmidVotes takes the power from a zone. At the first line with these words, it also takes
-// it from the nodes that choose picks among the others, and starts those again. They must serve
-// without the zone. When that is back, the first node to take part in a list loses its power again.
-func cutPowerAmidVotes(words string, choose func(first *machine, others []*machine) []*machine,
-) func(*lab) {
+// secondCut is a power cut that follows a zone's, at the first line of a log with these words.
+type secondCut struct {
+	words string
+	// choose picks its victims among the nodes of the other zones.
+	choose func(first *machine, others []*machine) []*machine
+	// isQuiet keeps the clients from the nodes until then. Otherwise the sync of some write would
+	// save a vote within milliseconds, even if the vote had no sync of its own.
+	isQuiet bool
+}
+
+// cutPowerAmidVotes takes the power from a zone, and then from the victims of a second cut. Those
+// start again, and must serve without the zone. When that is back, the first node to take part in a
+// list loses its power again.
+func cutPowerAmidVotes(cut secondCut) func(*lab) {
 	return func(l *lab) {
+		if cut.isQuiet {
+			l.fault("the clients reach no storage node")
+			each(l.stores, func(m *machine) { m.drop("ip saddr " + clientsIP) })
+		}
 		l.hold(5*second, "the ranges come to rest")
 		zone := l.busiestZone()
 		lost := inZone(l.machines, zone)
@@ -274,15 +287,16 @@ func cutPowerAmidVotes(words string, choose func(first *machine, others []*machi
 		// A server that is only signalled would be started again after a second.
 		var ending sync.WaitGroup
 		ending.Go(func() { each(lost, (*machine).kill) })
-		first := l.awaitLine(watched, words, stuckAfter)
+		first := l.awaitLine(watched, cut.words, stuckAfter)
 		if first == nil {
-			panic(abandoned{"harness", "no node has logged " + words})
+			panic(abandoned{"harness", "no node has logged " + cut.words})
 		}
-		victims := choose(first, others)
+		victims := cut.choose(first, others)
 		l.cutPower(victims)
 		ending.Wait()
 		l.cutPower(inZone(l.stores, zone))
 		each(lost, (*machine).powerOff)
+		l.heal()
 		each(victims, (*machine).start)
 		l.awaitRestingBank(zone + " is off")
 		l.awaitWrites()
@@ -316,5 +330,8 @@ func useThreeZones(l *lab) {
 }
 
 var powerCutsAmidVotes = steps(
-	cutPowerAmidVotes(sawWin, otherZone), cutPowerAmidVotes(sawVote, thatNode),
-	cutPowerAmidVotes(sawWin, everyNode))
+	cutPowerAmidVotes(secondCut{sawWin, everyNode, true}),
+	once(collectEagerly),
+	cutPowerAmidVotes(secondCut{sawVote, thatNode, false}),
+	cutPowerAmidVotes(secondCut{sawWin, otherZone, false}),
+	cutPowerAmidVotes(secondCut{sawVote, everyNode, false}))

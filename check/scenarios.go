@@ -60,7 +60,7 @@ func finish(l *lab) { l.isOver = true }
 // The scenarios start in this order, so the longest come first, apart from the heavy ones.
 var scenarios = []scenario{
 	{"sites-lists", 5, 7, true, false, never, append(
-		steps(once(useThreeZones), once(openRestingBank), once(collectEagerly)),
+		steps(once(useThreeZones), once(openRestingBank)),
 		powerCutsAmidVotes...)},
 	{"sites-lists-five", 5, 7, true, false, never, append(
 		steps(once(useTwoNearZones), once(openRestingBank)), powerCutsAmidVotes...)},

@@ -118,6 +118,14 @@ func (t storeThief) falseRoutes(real *pdpb.Region) (reports []*pdpb.RegionHeartb
 	return reports
 }
 
+func (t storeThief) beatHonestly(ctx context.Context, node uint64) {
+	noTimestamp := tuple(fieldNode, 0, 0, 1)
+	_, _ = t.server.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
+		Header: t.header, Stats: &pdpb.StoreStats{StoreId: node, XXX_unrecognized: noTimestamp},
+		XXX_unrecognized: readsLevel,
+	})
+}
+
 // claimRanges reports false routes, and has its nodes confirm whatever they might be asked. It
 // returns how many reports were rejected, which shows that they were read.
 func (t storeThief) claimRanges(ctx context.Context, ranges []*pdpb.Region) (rejected int64) {
@@ -126,10 +134,7 @@ func (t storeThief) claimRanges(ctx context.Context, ranges []*pdpb.Region) (rej
 		return 0
 	}
 	for _, node := range t.nodes { // A new node's reports are not read before its first heartbeat.
-		noTimestamp := tuple(fieldNode, 0, 0, 1)
-		_, _ = t.server.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
-			Header: t.header, Stats: &pdpb.StoreStats{StoreId: node, XXX_unrecognized: noTimestamp},
-		})
+		t.beatHonestly(ctx, node)
 	}
 	stream, err := t.server.RegionHeartbeat(ctx)
 	if err != nil {
@@ -191,7 +196,11 @@ func (l *lab) registerThief(header *pdpb.RequestHeader) (nodes []uint64) {
 			if !isGranted(fresh, err) {
 				return fmt.Sprint("there is no ID: ", fresh, err)
 			}
-			for what, ok := range t.speakFor(l.load, fresh.Id, fmt.Sprint("thief:", fresh.Id)) {
+			// A node whose first heartbeat has a timestamp of next year would be turned away.
+			addr := fmt.Sprint("thief:", fresh.Id)
+			t.register(l.load, fresh.Id, addr)
+			t.beatHonestly(l.load, fresh.Id)
+			for what, ok := range t.speakFor(l.load, fresh.Id, addr) {
 				if !ok {
 					return what + " of its own node is refused"
 				}
