@@ -39,7 +39,9 @@ func openRestingBank(l *lab) {
 		m.flags = []string{"--log-level", "debug"}
 		l.giveFileSystem(m)
 	}
-	l.insist("range spread --start r000 --end r%03d --parts %[1]d", restingAccounts)
+	l.insist("range spread --no-wait --start r000 --end r%03d --parts %[1]d", restingAccounts)
+	l.awaitCensus("splitting", func(o overview) int { return restingAccounts - o.Census.Ranges })
+	l.hold(20*second, "the ranges are dealt out")
 	c := l.newDB()
 	var accounts []string
 	for i := range restingAccounts {
@@ -51,7 +53,7 @@ func openRestingBank(l *lab) {
 		l.every(second/2, func() { l.payAtRest(c) })
 	}
 	l.every(2*second, func() { l.auditAtRest(c) })
-	l.settle()
+	l.awaitRestingBank("it opens")
 }
 
 type restingAccount struct{ balance, payments uint64 }
