@@ -1802,3 +1802,13 @@ Neither's assertions, sizes or limits changed. These changes have had no second 
 |---|---|---|
 | `TestAFleetConnectsToAMemberAtAFixedRate` | The detector itself crashed, in 10 runs of 10 on seven threads and in none on one. In Go 1.26 all timers of a `synctest` bubble share one of its contexts. | It runs on one thread. |
 | `TestLocksThatNameEachOtherHoldUpNoSearch` | The package's fake range was read without its mutex, beside a write. | The fake's reads take the mutex. |
+
+## The independent check, for 0.3.0
+
+These three scenarios of `make check` failed in [its run](runs/promise-check-0.3.0.md) because they went against the documents. No second reader has checked the changes.
+
+| scenario | why it failed | now | as strict? |
+|---|---|---|---|
+| `bad-backups` | A command no longer believes a group of one. | The foreign cluster's backup is taken with `--lone-member`. | Yes. That only makes a file. |
+| `stolen-store` | A new node whose first heartbeat is a year ahead is turned away, so the thief got no nodes. | The thief's nodes begin with an honest heartbeat, and then lie as before. | Yes. The lies must still be accepted for its own nodes, as a control. |
+| `forked-log` | The keepers knew of the lost change, and rightly stopped the group. It fails so at 34cd99f6 too. | The members are cut from the keepers, so the change is in force and not saved. The logs then fork. | Yes for the fork, which it no longer reached. `members-rolled-back` has keepers that know. |
