@@ -150,3 +150,34 @@ func returnWithForkedLog(l *lab) {
 	}
 	followers[0].start()
 }
+
+// rollBackSavedChange is returnWithForkedLog for a change that the keepers know of. The group must
+// save nothing until the former leader is back, and must then have that change.
+func rollBackSavedChange(l *lab) {
+	members := l.leaderFirst()
+	each(members, (*machine).excuse)
+	victim := members[1]
+	l.isolate(members[2])
+	victim.pause()
+	disk := l.copyOf(victim.disk)
+	memory := l.copyOf(victim.memory)
+	victim.resume()
+	l.insist("settings set rack_wait=2h")
+	l.hold(3*second, "the snapshot ages")
+	each(members[:2], (*machine).kill)
+	victim.useDisk(disk)
+	victim.memory = memory
+	l.heal()
+	l.noteRecovery() // The members may take their floors afresh.
+	victim.start()
+	l.hold(5*second, "a member with an old disk and memory meets the laggard")
+	sent := l.now()
+	l.compare(kindKept, sent, "whether a group that has lost a change saves another",
+		l.operate(20*second, "settings set rack_wait=3h"), false)
+	members[0].start()
+	l.settle()
+	sent = l.now()
+	stdout, _, _ := l.command(15*second, "settings")
+	l.compare(kindKept, sent, "whether the change is back",
+		strings.Contains(string(stdout), " 2h0m0s"), true)
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -203,7 +204,7 @@ func (l *lab) recordLists(tails []*logTail, from, to time.Duration) (wins int) {
 			o.Got = o.Sent + time.Millisecond
 			o.Kind = map[string]kind{sawVote: kindVote, sawTerm: kindTerm, sawWin: kindWin}[line[2]]
 			if o.Kind == kindWin && o.within(from, to) {
-				wonAt[election(o)] = o.Got
+				wonAt[election(o)] = min(o.Got, cmp.Or(wonAt[election(o)], never))
 			}
 			ops = append(ops, o)
 		}

@@ -275,6 +275,7 @@ var scenarios = []scenario{
 	{"slow-members", 3, 3, false, false, never, steps(cutPowerOverSlowLinks, finish)},
 	{"memory-rolled-back", 3, 3, false, false, never, steps(rollMemoryBack, finish)},
 	{"forked-log", 3, 3, false, false, never, steps(returnWithForkedLog, finish)},
+	{"known-change", 3, 3, false, false, never, steps(rollBackSavedChange, finish)},
 	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack, foundRivals)},
 	{"recover-unreached", 3, 3, false, false, never, steps(recoverBesideUnreachedGroup, finish)},
 	{"members-rolled-back", 3, 3, false, false, never, steps(rollMembersBack, finish)},
