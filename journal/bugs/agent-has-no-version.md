@@ -1,6 +1,6 @@
 # agent-has-no-version: `gateway list` gives the released agent's version as "(devel)"
 
-**Status:** fixed, before the agent or the list was released.
+**Status:** fixed. Neither the agent nor the list had been released.
 
 **Found by** a model, in [a fresh reading of the manual](../runs/fresh-reader-0.3.0.md).
 

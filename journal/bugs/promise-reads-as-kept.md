@@ -1,6 +1,6 @@
 # promise-reads-as-kept: `status` seems to say that a cluster without a roll needs no right clock
 
-**Status:** fixed, before that table was released.
+**Status:** fixed. That table had not been released.
 
 **Found by** a model, in [a fresh reading of the manual](../runs/fresh-reader-0.3.0.md).
 
