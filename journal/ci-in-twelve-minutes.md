@@ -121,3 +121,33 @@ about 80 million states. Nearly all of the growth came from stale seeds, so run 
 It would still miss twelve minutes, and it would make the quiet tests depend on the kernel's idle priority, though they have passed in four runs of four on a crowded machine.
 The mutant `move-beside-dead` was first caught by seed 748 of its 2,000, so its search alone takes about 1,000 CPU-seconds.
 Profiles of both simulators are flat. `TestMembersOfAnOldClusterComeBackAfterAPowerCut` takes 380 s, and 14 s with a quarter of its 8,000 nodes, so a registration costs more as the records grow.
+
+## At release 0.3.0
+
+**Twelve minutes are missed.** No run had the machine to itself. At a1b41092, `.ci/run` passed in 1,521 s beside a load of about 500. Nothing below made it quicker, and two tests of torture and three scenes were added.
+
+| that run's tests, with fresh seeds | CPU-seconds |
+|---|---|
+| Ordinary tests | 6,290 |
+| Simulators | 5,340 |
+| Scenes in simulated time | 2,930 |
+| Quiet tests, which took 239 s | 2,230 |
+
+The first three rows fill 32 cores for 455 s. The quiet tests and 60 s of builds make that 754 s, before Spin and the linters, which add about 50 s by the figures above. So this schedule cannot take less than about 800 s.
+
+| what we looked at | outcome |
+|---|---|
+| Stale seeds | None. `make seeds` changed no seed, and took 418 CPU-seconds. The saved timings of its six tests add up to 2,036, since they date from stale seeds. They stay, so that a search starts early when one is needed. |
+| `TestMembersOfAnOldClusterComeBackAfterAPowerCut`, saved as 568 CPU-seconds | We guessed at a cliff in the cost of a registration. It took 146 and 181, and its profile shows none: a quarter is the roll's reader, and a seventh the planner. |
+| New timings | Not saved. Times from a crowded machine would order the tests no better. Smaller reservations would crowd the real clusters, and the simulations end last anyway. |
+| Simulations beside the quiet tests | Not done. It cannot end before the ordinary tests and the quiet ones have run in turn, which with the builds was 455 + 239 + 60 s at best. It misses too, and payments [starve on busy cores](flaky-tests.md#payments-beside-a-lost-zone). |
+
+**`make test` keeps its ten minutes.** These runs were on two cores, from an empty build cache, with the modules downloaded.
+
+| commit | the two cores | wall time, s | CPU-seconds | result |
+|---|---|---|---|---|
+| 4a1a8601 | Shared with a full CI and other work | 1,119 | 1,002 | 1,839 passed |
+| 2c3f663f | Nearly idle | 419 | 821 | 1,847 passed, and two checks of the journal's text rightly failed |
+
+[Fifteen scenes](simulated-scenes.md#fixes-that-were-undone) failed in simulated time with their fixes undone. That was not repeated for the release.
+The 114 tests that came after adf94f01, and are neither simulators, scenes, mutants nor quiet, passed five times of five, with four times their share of six cores.

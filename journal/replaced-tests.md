@@ -1812,3 +1812,18 @@ These three scenarios of `make check` failed in [its run](runs/promise-check-0.3
 | `bad-backups` | A command no longer believes a group of one. | The foreign cluster's backup is taken with `--lone-member`. | Yes. That only makes a file. |
 | `stolen-store` | A new node whose first heartbeat is a year ahead is turned away, so the thief got no nodes. | The thief's nodes begin with an honest heartbeat, and then lie as before. | Yes. The lies must still be accepted for its own nodes, as a control. |
 | `forked-log` | The keepers knew of the lost change, and rightly stopped the group. It fails so at 34cd99f6 too. | The members are cut from the keepers, so the change is in force and not saved. The logs then fork. | Yes for the fork, which it no longer reached. The new scenario `known-change` plays the old steps, and demands that stop. |
+
+## A second reading of the last changes before 0.3.0
+
+A model that wrote none of them read the changes to existing tests between 47c6e0f9 and 2c3f663f, apart from [its own](#what-checked-less-restored), which have had no second reader. Its verdicts are model-labelled. It did not run `check`.
+
+| change | as strict? |
+|---|---|
+| The new words: mandate, ballot, delegation, milestone, permit and iteration | Yes. Compared word by word, only names and comments differ in the tests and models. Fifteen tests were renamed with them. |
+| Durations that are now declared once | Yes. The tests wait as long as they did. |
+| `TestOpenBugsAndOnlyThoseAreMarkedAndInTheREADME`, `TestThePageOnWritingANodeHasTheRightVectors` | They became `TestOpenBugsAndOnlyThoseAreMarkedAndListed` and `TestTheVectorsForOtherNodesAreRight`, and read the pages to which their text moved. |
+| Two tests under the race detector | Yes. One runs in simulated time, where one thread changes no rate. The other only takes a mutex. |
+| The mutants of `TestALinkConnectsForA`, "the key is public" and the saved feed | Yes. They remove the same safeguards, with the same tests and messages. |
+| `bad-backups` and `stolen-store` in `check` | Yes. The thief gets further than it did, and then tells every old lie. |
+| `forked-log` in `check` | Yes. `known-change` takes its old steps up to the start of the old disk, and demands that nothing is saved until the change is back. |
+| Scenarios of `check` without storage nodes skip the controls of the judges of data | Nothing was lost. Only the new scenarios of keepers are such, and every judge still runs on them. |
