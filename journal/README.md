@@ -271,6 +271,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [second-reading-of-the-refusals](runs/second-reading-of-the-refusals.md) | Trials of what a recovery asks, of moving in, of the role observer, and of an upgrade that was not finalized. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |
+| [release-0.3.0](runs/release-0.3.0.md) | Upgrades by hand, old data, the scripts of earlier bugs, an hour of load, and the targets that CI does not run. |
 | [fresh-reader-0.3.0](runs/fresh-reader-0.3.0.md) | The manual of 0.3.0, followed from the release archive, and a gateway built from it. |
 | [torture](runs/torture.md) | Every long run of torture, of both its versions. |
 | [takeover](runs/takeover.md), [sick-links](runs/sick-links.md), [choosing-a-frontend](runs/choosing-a-frontend.md) | The first runs of those three designs. |

@@ -1,0 +1,112 @@
+# The release checks of 0.3.0
+
+A model that wrote none of the product ran these. **No answer was wrong, and no fixed bug came back.** They found
+[one bug](../bugs/pings-close-timestamp-stream.md), which is fixed, and [two tests](../replaced-tests.md#two-tests-under-the-race-detector)
+that failed under the race detector. Starved members [had no service for four minutes](#an-hour-of-load).
+
+Until [the last runs](#the-last-runs), all shared 5 to 12 cores with other work, at load averages of 100 to 570. So the waits here
+say nothing about speed. A failure that passed on replay with more room is put down to that, which the replay does not prove.
+
+## Upgrading from 0.2.0
+
+The steps are those of [the manual](../../docs/upgrading.md), on real processes under TLS: three members, two relays and four storage
+nodes, each on a host of its own. The cluster of 34cd99f6 was upgraded, rolled back, upgraded again and finalized, with `maintenance`
+around each node. Two gateways of each release ran throughout. After almost every restart a range was split, and a new gateway of each release ran.
+
+Each timestamp had to be above all that any gateway had received, and each route had to hold its key and not go back.
+Each transfer also raised its writer's counter, which had to match the acknowledged transfers. Every gateway summed the 400 accounts every 2 s.
+With kills, one member and one node were killed in place of each of their stops, and the leader twice in each pass over the members.
+After finalizing, the leader and a node were killed together.
+
+| commit | kills | timestamps | routes | transfers | sums | wrong | errors |
+|---|---|---|---|---|---|---|---|
+| c1cb48f9 | no | 194,018 | 28,865 | 4,809 | 510 | 0 | 0 |
+| c1cb48f9 | yes | 275,303 | 48,562 | 6,274 | 1,031 | 0 | 0 |
+
+Routes, transfers and sums are counted for the four lasting gateways only. Finalizing was refused while the nodes were old. Afterwards
+0.2.0 refused a member's and a node's directory, and changed no file in them. Four splits were refused, for a move in flight or a new leader.
+
+The safe point never moved in these runs, though its lifetime was 2 minutes. It stands [until a leader has lasted a minute](../bugs/gc-stops-silently-amid-handovers.md),
+and restarts and starvation left few such terms. So they did not test garbage collection across an upgrade.
+
+## Old data and backups
+
+Each old build wrote keys under TLS, split ranges, changed a setting, made a backup, and then split and wrote again. The builds of 0.1
+wrote through `client-go`. Then c1cb48f9 opened the directories, the old build took them back, and c1cb48f9 opened them again. All members
+were lost and the old backup restored, once before finalizing and once after. At each step every key, the setting, and the order of timestamps were checked.
+
+| written by | its level | result |
+|---|---|---|
+| 8581d2a | 1 | Held. |
+| 1f55ea1 | 1 | Held. |
+| 92fad4cc | 2 | Held. |
+| 34cd99f6 | 2 | Held. |
+| 1f55ea1, then 92fad4cc, not finalized | 1 | Held. |
+| 1f55ea1, then 34cd99f6, not finalized | 1 | Held, in a second run. The first stopped where finalizing asks for `admit_unwrapped_pd` to be set, as the changelog says that it may. |
+
+At level 1 there is no roll, so `restore` asked for `--disk-lost` and `--off-by`. The restore after finalizing kept level 3.
+
+## The scripts of earlier bugs
+
+Of 139 scripts on c1cb48f9, 113 held, 7 showed, and 19 could not set their scene. The four controls of the open wrong answers held.
+
+| scripts | why | then |
+|---|---|---|
+| refused-directory-is-rewritten, stock-start-beside-cut-leader | They always show: one plays 0.1.1, and the other does not use `stockclient.Dial`. | Not replayed. |
+| backup-to-stream-lost (showed), ids-outrun-their-floor, interrupted-recover-strands-group, keepers-forget-promise, recover-leaves-time-behind, two-recovers-both-succeed, unavailable-while-flowing | `recover` and `restore` now ask for the operator's word. | Copies that give the flags held. |
+| disk-backup-has-secret, restore-trusts-abandoned-roll, restore-undoes-finalizing, rollback-drops-admission, shortened-bound-stops-scans | They run 0.1.1 beside this release. | Copies that stop every server held. |
+| finalize-beside-dead-node | The same. | A copy that begins with 0.2.0 held. |
+| closed-connections-keep-answers | Commands need `--lone-member` for a group of one. | A copy held. |
+| forgotten-connections-stall-gateway | The gateway has no connection to forget. | A copy that forgets its UDP flows too held, with a longest wait of 101 ms. |
+| large-writes-at-once-never-land, scan-over-deleted-keys-never-ends, quiet-gateway-stays-abroad (all showed) | Starvation, we think. The first two ran into their deadlines. The third was not traced. | They held on replay. |
+| renewal-not-yet-valid (showed twice) | Starvation, we think. Its certificates last 30 s, and starved copies took that long to set the scene. | It held on a second replay, and a copy that prints its errors held 7 times. |
+| lock-search-panics-after-recover, returning-node-holds-all-it-missed, served-without-a-route, running-members-exit-after-64-lists | Starvation, we think. Three ran out of time, and in the last the leader missed most voters for a moment. | They held on replay. |
+| fleet-keeps-timestamps-down | It needs ten free cores. | See the last runs. |
+
+Three more held only because `recover` was refused: the two old-majority-drops scripts, and replaced-majority-gives-routes. Copies that give the flags held too.
+
+## An hour of load
+
+On c1cb48f9, under TLS: three members, a relay, an agent and four storage nodes, with a lifetime of 2 minutes and a split every minute. One gateway ran all along.
+Beside it came and went 238 gateways of both releases, of which 59 were killed, 6,000 of the benchmark's, and 318 Python callers of the agent.
+None of 5.5 million timestamps was out of order, and every sum and all 360 counters were right. At the end the safe point was current, and cleared.
+
+| process | MiB after 7 min | MiB after 60 min | descriptors after 7 min | descriptors after 60 min | goroutines after 7 min | goroutines after 60 min |
+|---|---|---|---|---|---|---|
+| member m1 | 164 | 178 | 87 | 85 | 245 | 238 |
+| member m2 | 163 | 181 | 83 | 96 | 226 | 284 |
+| member m3 | 163 | 181 | 103 | 87 | 288 | 243 |
+| relay | 121 | 114 | 31 | 27 | 69 | 65 |
+| storage node s1, like the others | 231 | 236 | 37 | 37 | 83 | 83 |
+| agent | 35 | 34 | 18 | 17 | not read | not read |
+| gateway | 30 | 36 | 21 | 21 | 49 | 48 |
+
+Descriptors and goroutines only swung with the gateways. **The members' memory crept up,** so a second run read their live heaps. Between 3,000 and 12,000
+gateways that came and went, those stayed within 0.4 MB. Over 72 handovers they grew by 1.3 to 2.5 MB, which the sampled profiles did not explain.
+The hour had many elections, so a leak of up to 35 kB for each is not ruled out.
+
+**For four minutes there was no service.** The scenes on real processes had just started on the same cores, and the load average passed 500. The members
+elected no leader that lasted, and turned away each other's TLS handshakes because their queues were full. Calls failed after their 90 s, 24 in all, and seven of the agent's
+after their 10 s. The group came back by itself, while the load was still as high. This was not traced further.
+
+## The targets that CI does not run
+
+| check | commit | result |
+|---|---|---|
+| `make race` | 0c264d1b | 1,351 passed and 3 failed: the bug and the two tests above. There was no race in the product. |
+| The scenes with the race detector | 0c264d1b | All 451 passed. |
+| `make race-torture`, seed 2294458701 | 0c264d1b | No violation in 59,071 operations, but it got through only two faults. |
+| `make fuzz` | 0c264d1b | All 56 passed. Fourteen had made under 2,000 runs, so they ran again for 60 s, made at least 18,000, and passed. |
+| `make real`, only the scenes | 0c264d1b | 449 passed and 4 failed, at a load average of over 500. The four passed on replay. |
+| `make check-install` | 2c3f663f | All seven ways passed. It ran with no network, so with `GOSUMDB=off`, from modules that had been downloaded before. Earlier tries failed for want of those, or ran out of time. |
+| The README's two commands, from a fresh clone | 2c3f663f | `dev` served its dashboard, and stopped cleanly. `make test` passed 1,847 tests and failed two, both for entries in the journal. |
+
+`check-install` makes its own tags in a private repository. This one has none, so `go install` by version works only once the four tags are made.
+
+The other tests of `make real` are the same as in CI, and were left out. The four scenes were `TestTwoNearZonesAndAFarOne`, `TestTheClusterResolvesLocksBeforeItCollects`,
+`TestOldDisksAmongTwoMembersOfFiveThatRebootLoseNoRule` and `TestARebuildEndsTheFreedomToReturnAlsoAcrossARestore`. The last shows a weak helper: once a refusal
+has asked `mustRecoverAll` for `--switched-off`, it keeps that flag, even if the node was only slow.
+
+## The last runs
+
+They have yet to be made.
