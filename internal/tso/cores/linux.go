@@ -93,11 +93,13 @@ func readThread(fs procfs.FS, id int) (times procfs.ProcSchedstat, lastCore int)
 	return times, int(stat.Processor)
 }
 
-func (h *linux) arrange(pinned, spare []int) {
+func (h *linux) arrange(l layout) {
 	move := func(id int) {
-		set := setOf(spare)
-		if i := slices.Index(h.threads, id); i >= 0 && i < len(pinned) {
-			set = setOf(pinned[i : i+1])
+		set := setOf(l.others)
+		if i := slices.Index(h.threads, id); i >= len(l.pinned) {
+			set = setOf(l.loose)
+		} else if i >= 0 {
+			set = setOf(l.pinned[i : i+1])
 		}
 		_ = unix.SchedSetaffinity(id, &set) // A refusal costs only speed.
 	}

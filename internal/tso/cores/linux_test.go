@@ -51,9 +51,11 @@ func TestALoopIsMovedAwayFromTheOtherThreads(t *testing.T) {
 			t.Errorf("the loop is on the cores %v, and not on %v", got, loopCores)
 		}
 	}
-	h.arrange(all[:1], all[1:])
+	h.arrange(layout{pinned: all[:1], loose: all[1:], others: all[1:]})
 	expect(all[:1], all[1:])
-	h.arrange(nil, all)
+	h.arrange(layout{loose: all, others: all[1:]})
+	expect(all, all[1:])
+	h.arrange(layout{loose: all, others: all})
 	expect(all, all)
 }
 
