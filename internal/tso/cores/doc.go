@@ -22,17 +22,11 @@
 //   - The spare cores are short. The frontend that uses them most gives up a loop, and its core. If
 //     they are full although it is down to half of its loops, it stops pinning for a while.
 //   - Pinned loops still wait, so their cores are shared with a stranger. It stops likewise.
-//   - The leader changes. The election, and then the new leader, need more than the spare cores.
-//
-// Loops that are not pinned may run on any core. But near the peak, the other threads still keep
-// to the cores that pinned loops could have lent them. A member that has just returned would
-// otherwise load its routes on half of the machine, and hold up every frontend's gateways. Only
-// threads that serve timestamps over connections get every core.
+//   - The leader changes. The election, and then the new leader, need every core that they can get.
 //
 // While its loops are pinned, a frontend also lowers GOMAXPROCS to the cores that it can use. A
 // collection marks on every idle processor, and a loop that Go has preempted needs a spare core to
 // be resumed, so it would wait behind all those threads.
 //
-// journal/own-cores.md, journal/stalls-at-the-peak.md and journal/peak-last-gaps.md have the
-// measurements.
+// journal/own-cores.md and journal/stalls-at-the-peak.md have the measurements.
 package cores

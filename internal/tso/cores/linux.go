@@ -93,13 +93,11 @@ func readThread(fs procfs.FS, id int) (times procfs.ProcSchedstat, lastCore int)
 	return times, int(stat.Processor)
 }
 
-func (h *linux) arrange(l layout) {
+func (h *linux) arrange(pinned, spare []int) {
 	move := func(id int) {
-		set := setOf(l.others)
-		if i := slices.Index(h.threads, id); i >= len(l.pinned) {
-			set = setOf(l.loose)
-		} else if i >= 0 {
-			set = setOf(l.pinned[i : i+1])
+		set := setOf(spare)
+		if i := slices.Index(h.threads, id); i >= 0 && i < len(pinned) {
+			set = setOf(pinned[i : i+1])
 		}
 		_ = unix.SchedSetaffinity(id, &set) // A refusal costs only speed.
 	}

@@ -51,11 +51,9 @@ func TestALoopIsMovedAwayFromTheOtherThreads(t *testing.T) {
 			t.Errorf("the loop is on the cores %v, and not on %v", got, loopCores)
 		}
 	}
-	h.arrange(layout{pinned: all[:1], loose: all[1:], others: all[1:]})
+	h.arrange(all[:1], all[1:])
 	expect(all[:1], all[1:])
-	h.arrange(layout{loose: all, others: all[1:]})
-	expect(all, all[1:])
-	h.arrange(layout{loose: all, others: all})
+	h.arrange(nil, all)
 	expect(all, all)
 }
 

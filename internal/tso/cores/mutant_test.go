@@ -10,7 +10,7 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 	const dir = "internal/tso/cores/"
 	for test, m := range map[string]mutant.Mutant{
 		"TestTakenNames": {
-			File: dir + "sharer.go", Old: "fewest := s.fewestLoops()", New: "fewest := 1",
+			File: dir + "sharer.go", Old: "fewest := (s.loops + 1) / 2", New: "fewest := 1",
 			Says: "a squatter has left",
 		},
 		"TestStarvedThreads": {
@@ -38,14 +38,6 @@ func TestMutantsOfTheCoresAreCaught(t *testing.T) {
 		},
 		"TestCoresThatAnOperator": {
 			File: dir + "sharer.go", Old: "s.followOperator()", New: "", Says: "after taskset",
-		},
-		"TestAReturningMember": {
-			File: dir + "sharer.go", Old: "s.arrange(s.spare != nil)", New: "",
-			Says: "from its first review",
-		},
-		"TestThreadsThatServe": {
-			File: dir + "sharer.go", Old: "s.unconfined == 0 && ", New: "",
-			Says: "beside stock clients",
 		},
 		"TestNothingIsPinned": {
 			File: dir + "sharer.go", Old: "u.loopsRan > u.othersRan", New: "true",

@@ -38,22 +38,10 @@ type host interface {
 	isTaken(name string) bool
 	// measure covers the time since its last call.
 	measure() (usage, error)
-	arrange(layout)
+	// arrange pins the first loops to a core each, and keeps all other threads on the spare cores.
+	arrange(pinned, spare []int)
 	// limitProcessors lowers GOMAXPROCS, or puts it back if given zero. It stops the world.
 	limitProcessors(most int)
-}
-
-// layout says on which cores the threads may run.
-type layout struct {
-	// pinned has a core for each of the first loops, and loose has those of the other loops.
-	pinned, loose []int
-	// others is for all threads that are not loops.
-	others []int
-}
-
-func (l layout) equals(m layout) bool {
-	return slices.Equal(l.pinned, m.pinned) && slices.Equal(l.loose, m.loose) &&
-		slices.Equal(l.others, m.others)
 }
 
 // usage is in cores, as means over a period.
@@ -82,17 +70,11 @@ type peak struct {
 	// seat is nil unless the frontend holds the one with the number seatNumber.
 	seat       io.Closer
 	seatNumber int
-	// seats counts the frontends that share the cores, this one included.
-	seats int
 	// pinned has the core of each pinned loop, and claims their names.
 	pinned []int
 	claims []io.Closer
-	// spare has the cores that no frontend has pinned. It is nil unless this one has pinned some.
-	spare []int
-	// arranged is what the host was last given, or zero while every thread has every core.
-	arranged layout
-	// unconfined counts down the reviews for which the other threads keep every core.
-	unconfined int
+	// spare is where the other threads are confined to, or nil. arranged is what pinned was then.
+	spare, arranged []int
 	// lent counts the loops that were given up for the other threads.
 	lent   int
 	hunger float64
@@ -129,13 +111,12 @@ func (s *Sharer) Review(isNearPeak bool) (loops int, arePinned bool) {
 		return s.loops, false
 	}
 	share := s.share()
-	fewest := s.fewestLoops()
+	// Any process of this machine could take names, so at most half of the loops are given up.
+	fewest := (s.loops + 1) / 2
 	loops = min(max(share, fewest), s.loops)
 	u, err := s.host.measure()
 	s.resting = max(s.resting-1, 0)
-	s.unconfined = max(s.unconfined-1, 0)
 	if isFirst || err != nil {
-		s.arrange(s.spare != nil)
 		return loops, len(s.pinned) > 0
 	}
 	if len(s.pinned) > 0 {
@@ -176,18 +157,11 @@ func (s *Sharer) followOperator() {
 	}
 }
 
-// MakeRoom unpins the loops at once, and for a rest. The other threads get Go's processors only at
-// the next Review, since that stops the world, and an election must not wait for it.
+// MakeRoom gives the other threads every core at once, and for a rest. They get Go's processors
+// only at the next Review, since that stops the world, and an election must not wait for it.
 func (s *Sharer) MakeRoom() {
 	s.resting = max(s.resting, firstRest)
 	s.arrange(false)
-}
-
-// Unconfine is MakeRoom, and also gives the other threads every core. It is for when they hand out
-// timestamps themselves.
-func (s *Sharer) Unconfine() {
-	s.unconfined = firstRest
-	s.MakeRoom()
 }
 
 func (s *Sharer) setProcessors(most int) {
@@ -219,13 +193,8 @@ func (s *Sharer) share() int {
 			after++
 		}
 	}
-	s.seats = before + 1 + after
-	return (len(s.cores) - 1 + after) / s.seats
+	return (len(s.cores) - 1 + after) / (before + 1 + after)
 }
-
-// fewestLoops is half of them. Any process of this machine could take names, so no more than that
-// are given up.
-func (s *Sharer) fewestLoops() int { return (s.loops + 1) / 2 }
 
 // giveWay lends a loop's core to the other threads, takes one back, or starts a rest.
 func (s *Sharer) giveWay(u usage, mostLent int) {
@@ -279,7 +248,7 @@ func (s *Sharer) pin(loops int, preferred []int) {
 			s.claims = append(s.claims, claim)
 		}
 	}
-	if len(s.pinned) < s.fewestLoops() {
+	if len(s.pinned) < (s.loops+1)/2 {
 		s.pin(0, nil) // The others have yet to free this frontend's share.
 	}
 }
@@ -290,49 +259,31 @@ func (s *Sharer) freeCores() []int {
 }
 
 // arrange moves the threads if anything has changed.
-func (s *Sharer) arrange(mayPin bool) {
-	free := s.freeCores()
+func (s *Sharer) arrange(mayConfine bool) {
+	var free []int
+	if mayConfine {
+		free = s.freeCores()
+	}
 	// Loops that are not pinned need more than the spare cores.
-	if mayPin && len(s.pinned) > 0 && len(free) > 0 {
-		next := layout{pinned: slices.Clone(s.pinned), loose: free, others: free}
-		if !next.equals(s.arranged) {
+	if len(s.pinned) > 0 && len(free) > 0 {
+		if !slices.Equal(free, s.spare) || !slices.Equal(s.pinned, s.arranged) {
+			s.spare = free
 			s.slack = -shortIdle
+			s.arranged = slices.Clone(s.pinned)
+			s.host.arrange(s.pinned, free)
 		}
-		s.spare = free
-		s.moveTo(next)
 		return
 	}
 	s.pin(0, nil)
-	s.spare = nil
-	if s.unconfined == 0 && s.seat != nil {
-		s.moveTo(layout{loose: s.cores, others: s.coresBesideLooseLoops()})
-	} else if s.arranged.others != nil {
-		s.host.arrange(layout{loose: s.cores, others: s.cores})
-		s.arranged = layout{}
+	if s.spare != nil {
+		s.spare = nil
+		s.host.arrange(nil, s.cores)
 	}
-}
-
-func (s *Sharer) moveTo(next layout) {
-	if !next.equals(s.arranged) {
-		s.arranged = next
-		s.host.arrange(next)
-	}
-}
-
-// coresBesideLooseLoops is where the other threads run while no loop is pinned. They get as many
-// cores as pinned loops could ever lend them, and at least a third. Frontends that share the cores
-// all choose the same: those that nobody has pinned, from the last.
-func (s *Sharer) coresBesideLooseLoops() []int {
-	count := max(len(s.cores)-s.seats*s.fewestLoops(), (len(s.cores)+2)/3)
-	free := s.freeCores()
-	isFree := func(core int) bool { return slices.Contains(free, core) }
-	order := append(slices.DeleteFunc(slices.Clone(s.cores), isFree), free...)
-	return order[len(order)-count:]
 }
 
 // leave undoes everything.
 func (s *Sharer) leave() {
-	s.Unconfine()
+	s.arrange(false)
 	s.setProcessors(0)
 	if s.seat != nil {
 		_ = s.seat.Close()

@@ -23,7 +23,7 @@ type fakeProcess struct {
 	// hasStrangers makes even pinned loops wait.
 	hasStrangers, isOffPeak bool
 	loops, processors       int
-	pinned, loose, spare    []int
+	pinned, spare           []int
 }
 
 type heldName func()
@@ -38,10 +38,9 @@ func (p *fakeProcess) limitProcessors(most int) { p.processors = most }
 func (p *fakeProcess) isTogether() bool         { return len(p.pinned) == 0 }
 func (p *fakeProcess) isTaken(name string) bool { return p.machine.names[name] }
 
-func (p *fakeProcess) arrange(l layout) {
-	p.pinned = l.pinned
-	p.loose = l.loose
-	p.spare = l.others
+func (p *fakeProcess) arrange(pinned, spare []int) {
+	p.pinned = slices.Clone(pinned)
+	p.spare = spare
 }
 
 func (p *fakeProcess) take(name string) (io.Closer, error) {
@@ -81,7 +80,7 @@ func newMachine(frontends, cores, loops int) *fakeMachine {
 
 // start adds a busy frontend whose loops wait for cores.
 func (m *fakeMachine) start(cores []int, loops int) *fakeProcess {
-	p := &fakeProcess{machine: m, cores: cores, loose: cores, spare: cores, idle: 0.4}
+	p := &fakeProcess{machine: m, cores: cores, spare: cores, idle: 0.4}
 	p.usage = usage{loopsRan: 2, loopsWaited: 1, othersRan: 0.2}
 	p.sharer = &Sharer{host: p, loops: loops, quota: len(cores)}
 	m.processes = append(m.processes, p)
@@ -116,20 +115,9 @@ func (m *fakeMachine) expect(t *testing.T, when string, want ...int) {
 			isPinned := func(core int) bool { return slices.Contains(all, core) }
 			spare = slices.DeleteFunc(slices.Clone(spare), isPinned)
 		}
-		if len(spare) == 0 || !slices.Equal(p.loose, spare) {
-			t.Fatalf("%s, loose loops run on %v, beside loops on %v", when, p.loose, all)
-		}
-		mayBeFewer := len(p.pinned) == 0 && !p.isOffPeak
-		if !mayBeFewer && !slices.Equal(p.spare, spare) {
+		if len(spare) == 0 || !slices.Equal(p.spare, spare) {
 			t.Fatalf("%s, other threads run on %v, beside loops on %v", when, p.spare, all)
 		}
-	}
-}
-
-func (p *fakeProcess) expectOthersOn(t *testing.T, when string, want []int) {
-	t.Helper()
-	if !slices.Equal(slices.Sorted(slices.Values(p.spare)), want) {
-		t.Fatalf("%s, other threads run on %v, and not on %v", when, p.spare, want)
 	}
 }
 
@@ -273,7 +261,7 @@ func TestOnlyOneFrontendTakesACoreThatCanBeSpared(t *testing.T) {
 	m.expect(t, "with one core to spare", 3, 2, 3)
 }
 
-func TestAnElectionUnpinsTheLoops(t *testing.T) {
+func TestAnElectionHasEveryCore(t *testing.T) {
 	m := newMachine(1, 10, 4)
 	m.review(4)
 	m.processes[0].sharer.MakeRoom()
@@ -337,52 +325,10 @@ func TestCoresThatAnOperatorGivesAreKept(t *testing.T) {
 	p := m.processes[0]
 	m.review(10)
 	p.cores = coresFrom(8, 4)
-	p.arrange(layout{loose: p.cores, others: p.cores})
+	p.arrange(nil, p.cores)
 	m.review(10)
 	m.expect(t, "after taskset", 2)
 	p.isOffPeak = true
 	m.review(1)
 	m.expect(t, "after the peak", 0)
-}
-
-func TestOtherThreadsLeaveLooseLoopsHalfOfTheirCores(t *testing.T) {
-	for _, c := range []struct{ frontends, cores, loops, want int }{
-		{3, 10, 4, 4}, {1, 10, 4, 8}, {3, 4, 2, 2}, {1, 4, 2, 3}, {3, 20, 8, 8}, {1, 1, 1, 1},
-		{8, 10, 4, 4},
-	} {
-		m := newMachine(c.frontends, c.cores, c.loops)
-		m.review(4)
-		for _, p := range m.processes {
-			p.sharer.MakeRoom()
-		}
-		m.review(1)
-		for _, p := range m.processes {
-			p.expectOthersOn(t, "after an election", coresFrom(c.cores-c.want, c.want))
-		}
-	}
-}
-
-func TestAReturningMemberLoadsItsRoutesAwayFromPinnedLoops(t *testing.T) {
-	m := newMachine(3, 10, 4)
-	returning := m.processes[2]
-	returning.usage.othersRan = 4
-	m.review(1)
-	returning.expectOthersOn(t, "from its first review", coresFrom(6, 4))
-	for _, p := range m.processes {
-		p.usage.lastCores = []int{9, 8, 7, 6, 5, 4}
-	}
-	m.review(3)
-	m.expect(t, "while it loads", 3, 3, 0)
-	returning.expectOthersOn(t, "while it loads", coresFrom(0, 4))
-}
-
-func TestThreadsThatServeTimestampsHaveEveryCore(t *testing.T) {
-	m := newMachine(3, 10, 4)
-	m.review(4)
-	p := m.processes[0]
-	p.sharer.Unconfine()
-	m.review(firstRest - 1)
-	p.expectOthersOn(t, "beside stock clients", p.cores)
-	m.review(2)
-	m.expect(t, "after they have left", 3, 3, 3)
 }

@@ -39,7 +39,7 @@ func (fe *Frontend) reviewLoops(sharer *cores.Sharer, self *fastlane.Frontend) {
 	isPolledByBusy := fe.config.Member != nil && slices.ContainsFunc(fe.roster.listed(), isBusy)
 	fe.nearPeak.Store(isBusy(*self) || isPolledByBusy)
 	if fe.isBusyWithConnections() {
-		sharer.Unconfine()
+		sharer.MakeRoom()
 	}
 	loops, arePinned := sharer.Review(fe.nearPeak.Load())
 	self.Loops = uint8(loops)
