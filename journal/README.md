@@ -47,6 +47,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [own-cores](own-cores.md) | Pinning the loops and confining all else, convoys of large batches, and a closer linger. |
 | [linger-from-load](linger-from-load.md) | Why the linger follows from the loops' measured load, and not from queues. |
 | [stalls-at-the-peak](stalls-at-the-peak.md) | The parts of a stall at the peak, and what collections cost clients with connections. |
+| [peak-last-gaps](peak-last-gaps.md) | Why a member's return stalls gateways, and why confining its other threads lost. |
 | [lingering](lingering.md) | Why a batch waits from its first request, and the controller that holds that between bursts. |
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
 | [zones](zones.md) | How gateways keep to their zone, where the leader goes, and what a far site costs. |
