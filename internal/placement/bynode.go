@@ -12,7 +12,7 @@ import (
 )
 
 // unheardListsPerS is how often a node's list can change, which is once in each of its ticks. A
-// change costs a walk over the ranges that the node leads, so a stream is held to that rate.
+// change takes the lock of lookups, so a stream is held to that rate.
 const unheardListsPerS = 10
 
 // TakeUnheard takes the list of the peers that a node does not hear.
@@ -25,13 +25,10 @@ func (s *Session) TakeUnheard(node rangemap.NodeID, list rangemap.Unheard) error
 		changed = m.SetUnheard(m.Node(node), list, s.leader.now())
 		return nil
 	})
-	if err != nil || len(changed) == 0 {
-		return err
+	if len(changed) > 0 {
+		s.leader.reviews.add(node, changed)
 	}
-	return s.leader.besideLookups(func(m *rangemap.Map) error {
-		m.ReviewLed(m.Node(node), changed)
-		return nil
-	})
+	return err
 }
 
 // leadHints has a lock of its own, which is taken last, so that heartbeats wait for no lookup's

@@ -167,6 +167,11 @@ func TestEachRuleOfNewsByNodeIsMissedWhenTakenOut(t *testing.T) {
 			Old:  "m.routes.lastReshaped = s.stamp", New: "",
 			Says: "that no follower has",
 		}, "TestAPinWaitsForTheFollowers"},
+		"walks follow each other without a rest": {mutant.Mutant{
+			File: "internal/placement/reviews.go",
+			Old:  "const restPerReview = 3", New: "const restPerReview = 0",
+			Says: "walks held the lock",
+		}, "TestChangingLists"},
 		"a list outlasts its term": {mutant.Mutant{
 			File: "internal/placement/rangemap/map.go",
 			Old:  "m.clearUnheard()", New: "",

@@ -441,6 +441,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [stand-ins-wait](stand-ins-wait.md): stand-ins block every repair, and `status` names no way out.
 - [survey-uses-the-slice-up](survey-uses-the-slice-up.md): while thousands of nodes joined, each waited for a survey of all the others.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
+- [walks-starve-registration](walks-starve-registration.md): after a power cut, 504 nodes took four minutes to register.
 - [zone-with-empty-node-is-repaired](zone-with-empty-node-is-repaired.md): a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas.
 
 ## Our clients, and routes
