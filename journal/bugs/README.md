@@ -495,6 +495,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [routes-wait-behind-blocked-tcp](routes-wait-behind-blocked-tcp.md): with the leader's TCP blocked, changed routes waited for 6 to 8 s.
 - [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
 - [spaced-addresses-are-dead-seeds](spaced-addresses-are-dead-seeds.md): the client accepted "a, b, c", and could reach only a.
+- [handover-query-race](handover-query-race.md): a new leader that lacked routes rewrote a string while its calls read it.
 
 ## PD's and TiKV's clients
 

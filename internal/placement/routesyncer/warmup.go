@@ -173,9 +173,10 @@ func (t *Term) askWhoCovers(ctx context.Context) string {
 	body, _ := json.Marshal(lacking) // Nothing in a Position can fail to encode.
 	group := s.currentGroup()
 	answers := make(chan string, len(group.Votes))
+	sentQuery := query // settled writes query again, while some calls may not yet have begun.
 	for addr, votes := range group.Votes {
 		go func() {
-			if votes && addr != group.Self && s.covers(ctx, addr, query, body) {
+			if votes && addr != group.Self && s.covers(ctx, addr, sentQuery, body) {
 				answers <- addr
 			} else {
 				answers <- ""
