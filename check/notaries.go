@@ -75,8 +75,11 @@ func cutPowerAndMissZone(l *lab) {
 	l.hold(selfRecovery, "a zone stays away after a power cut")
 	if !l.operate(10*second, "timestamp") {
 		l.noteRecovery()
-		l.insist("recover --yes --disk-lost %s,later-members --switched-off %d,%d%s",
-			member, nodes[0], nodes[1], offByNow())
+		// With keepers silent, only a member's own certificate is known not to be revoked.
+		asked := without(l.members, member)[0]
+		l.insist("recover --yes --addr %s --certs %s --disk-lost %s,later-members "+
+			"--switched-off %d,%d%s",
+			asked.addr(), l.certs(asked.name), member, nodes[0], nodes[1], offByNow())
 		for _, id := range nodes {
 			l.insist("node remove --yes %d", id)
 		}

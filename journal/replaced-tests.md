@@ -1805,11 +1805,12 @@ Neither's assertions, sizes or limits changed. These changes have had no second 
 
 ## The independent check, for 0.3.0
 
-These three scenarios of `make check` failed in [its run](runs/promise-check-0.3.0.md) because they went against the documents. No second reader has checked the changes.
+These four scenarios of `make check` failed in [its run](runs/promise-check-0.3.0.md) because they went against the documents. No second reader has checked the changes.
 
 | scenario | why it failed | now | as strict? |
 |---|---|---|---|
 | `bad-backups` | A command no longer believes a group of one. | The foreign cluster's backup is taken with `--lone-member`. | Yes. That only makes a file. |
+| `power-cut-zone` | Under TLS and without enough keepers, `recover` now asks for the member's own certificate. | It gives that, and only that member's address. | Yes. The same service and writes are demanded afterwards. |
 | `stolen-store` | A new node whose first heartbeat is a year ahead is turned away, so the thief got no nodes. | The thief's nodes begin with an honest heartbeat, and then lie as before. | Yes. The lies must still be accepted for its own nodes, as a control. |
 | `forked-log` | The keepers knew of the lost change, and rightly stopped the group. It fails so at 34cd99f6 too. | The members are cut from the keepers, so the change is in force and not saved. The logs then fork. | Yes for the fork, which it no longer reached. The new scenario `known-change` plays the old steps, and demands that stop. |
 
