@@ -80,7 +80,7 @@ lists alone gave 30 s on a crowded machine, where 0.2.0 gave 16 s for the loss a
 ## The last build
 
 These are single runs on a machine whose other cores were crowded, with every checked balance right. The targets are 1.5 s and 1 s at 24,000 replicas, 2 s at 48,000, and 3 s in 2+2+1.
-The worst of three runs was not measured.
+[Later sets of three](runs/whole-target-0.3.0.md#a-zone) missed the first two in their worst runs.
 
 | scene | replicas on a node | fault | loss, s | return, s |
 |---|---|---|---|---|
