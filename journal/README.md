@@ -323,3 +323,4 @@ of issue 11. These words recur too:
 | question; patience; heat | batch; timeout; load |
 
 [The last runs of 0.2.0](runs/release-0.2.0.md) has its timings and its independent check.
+[The independent check of 0.3.0](runs/promise-check-0.3.0.md) has a verdict for each promise.
