@@ -9,6 +9,6 @@ and their intervals were 42 to 48 ms.
 the dead member therefore stayed the calmest. Each batch went to it, and the hedge then reached a survivor without regard to the pause.
 
 **Fix.** Silence counts as a pause like the current frontend's. In the simulated fleet, with a pause of 48 ms, the dead member got 27 messages a second from each gateway, and now gets under 3.
-Gateways now obey such a pause, so it costs them its whole length. [On real processes](../peak-last-gaps.md) the change by itself could not be told from the noise.
+Gateways now obey such a pause, so it costs them its whole length. [On real processes](../peak-last-gaps.md) the change by itself showed no gain, and its worst flood was slower.
 
 **Test.** `TestADeadMemberIsNoSubstituteHoweverLongThePause`.
