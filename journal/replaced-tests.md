@@ -1828,3 +1828,44 @@ A model that wrote none of them read the changes to existing tests between 47c6e
 | `bad-backups` and `stolen-store` in `check` | Yes. The thief gets further than it did, and then tells every old lie. |
 | `forked-log` in `check` | Yes. `known-change` takes its old steps up to the start of the old disk, and demands that nothing is saved until the change is back. |
 | Scenarios of `check` without storage nodes skip the controls of the judges of data | Nothing was lost. Only the new scenarios of keepers are such, and every judge still runs on them. |
+
+## A second reading of the restored checks, and of four last fixes
+
+A model that wrote none of them read [the restored checks](#what-checked-less-restored), the two tests under the race detector, and every change to a test or to `check` from 2c3f663f to 55e25d6f.
+Its verdicts are model-labelled. It ran none of these tests.
+
+| change | as strict? |
+|---|---|
+| Torture's `recover`, against 34cd99f6 | **As strict in what it demands, and narrower in what CI plays.** The checks of a member's return are unchanged. The new test demands two old disks, which the old run left to its seed, and a mutant shows that it can fail. But it plays `recover` alone, after a settled roll. The run that mixes it with `restore`, replacements and clones has no roll, and so empties those members. The promises exclude their return there, but no run in CI plays that mix with keepers. |
+| Torture's operator | Stricter. Beside keepers it gives up no member's disk, so a needless demand for one fails the run. Without keepers it is unchanged. The coin for the image is now always drawn, which only keeps a seed's later draws the same. |
+| Torture's audit of `status` | Stricter, with one exception. A lie still needs 10 s and three observations, and is now followed past the hold's end. But while a member says that keys are served and no routes come, an observation takes 16 s. A lie about something else must then last for about 32 s. |
+| The three tests of witnesses | Yes. The originals keep every assertion. One puts the old disk back before the restore, while that node is off. The twins add the refusal. The suspended pair's twin checks the rebuilt value, and not the words of `status`, which its original still does. |
+| `TestTheMembersShareAPeakFromItsFirstSecond` | Yes. It has the old bound on moves, in each of three seconds. |
+| `TestAFileThatIsDamagedGivesNoOlderRoute` | Yes. It only gains the count of the member's own routes. |
+| The new tests of the heap, of `cores` and of a link's Opens | They only add. |
+| Two tests under the race detector | Yes. No assertion, size or limit changed. |
+| `power-cut-zone` in `check` | Yes. Only the command's address and certificate changed. An operator's certificate is no longer enough there, which is the product's rule. |
+| The mutants of the dead substitute and of the walks' rest | They only add. |
+
+It also read four fixes for wrong answers, hangs and races, and found none.
+
+| fix | finding |
+|---|---|
+| [`LookupUnderWay`](bugs/late-lookups-draw-handshakes.md) | An answer only ever goes to its own serial, so none is older than its call. Retries go on, and a frame ends after 4 s. A first errand that is dropped for an abandoned one with the same keys waits for its retry, as if it were lost. **At 55e25d6f the specification in `client/fastlane/doc.go` lacks this outcome,** and `docs/fast-lane.md` leaves lookups to that. |
+| The dead substitute | It changes only where a batch goes. One lost datagram now rules an honest substitute out for up to 2 s, at any length of pause. |
+| Earned pings | The count is under the connection's lock, and a client can save up only two. |
+| [The walks for unheard peers](bugs/walks-starve-registration.md) | A change that comes during a walk is queued again. The queue has room for every node, so adding never blocks. |
+
+It then tried lookups on real processes under TLS, with packets dropped at random by nftables, since the kernel had no netem. Builds and other tests crowded the five cores for most of the time, so the waits mean little.
+`bench all --scale 0.05` checks each route, but its routes never change. So torture ran with extra callers, not kept, which looked up ranges that split and merge. Two in three gave up within 300 ms. No answer could be older than one seen before its call.
+No mutant showed that these callers can fail.
+
+| run | loss | result |
+|---|---|---|
+| `torture`, 83 s, 17 faults, of which four took the majority or cut the leader off with a minority | 10% of UDP | No violation in 10,995 such lookups, with 282 `LookupUnderWay`. None took over 5 s. |
+| `bench all`: `majority-off`, `leader-frozen`, `member-restart`, `majority-off` | 2% of all | No wrong answer, and no error. **The last event was unfinished:** all were served after 1.6 s, but the usual p99 did not return once a build shared the cores. |
+| The same again | 2% of all | No wrong answer, and no error. Every event finished. |
+| `bench all`: `majority-off` | 10% of UDP | No wrong answer, and no error. **Unfinished,** with 14,684 requests overdue after 20 s. |
+| The four events | 10% of all | No wrong answer, and 11,293 errors. **It ended in the first event,** when a call for the status timed out. |
+
+The generator was short of processor time in the last two even before the event. We did not separate that from the loss.
