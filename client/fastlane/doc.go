@@ -131,15 +131,17 @@
 // session may have 4 errands open, beside its other Lookups. The answer is one datagram:
 //
 //   - Kind 34, Routes: for how many milliseconds the Lookup was queued (2), and then the answer
-//     from its first byte on, as above.
+//     from its first byte on, as above. That byte may also be 3: the frontend has had an errand
+//     with the same body for 25 ms, and has dropped this one. Ask again, unless that errand is
+//     yours and still open.
 //
 // Three rules apply:
 //
 //   - Routes ends before the first route that would not fit, and so may have none. The caller asks
 //     for the other keys over the connection.
 //   - A member takes each serial once, in a replay window apart from that of Asks, and may drop any
-//     errand. A retry is a new Lookup with a new serial. Package client sends one over the
-//     connection after 50 ms, and counts it as a hedge.
+//     errand. A retry is a new Lookup with a new serial. Package client sends one after 50 ms,
+//     and counts it as a hedge. If datagrams get no answer, it goes over the connection.
 //   - An errand is dropped unless it comes from the IP address of the session's connection. So a
 //     caller whose errands keep getting lost should keep to the connection.
 //
