@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -161,17 +162,20 @@ func TestALimitOnDelegationsLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel(t *tes
 		return
 	}
 	for level, isLimited := range map[int64]bool{2: false, 3: true} {
-		f, granted := newPinnedFleet(t)
-		f.unfinalized.Store(true)
-		f.raisedTo.Store(level)
-		f.beginTerm()
-		f.reconnect()
-		f.holdsBack(f.report(report(200, "g", "k", 4, 1)))
-		want(t, "the log has a limit", string(f.Record("placement/pins")) != "true", isLimited)
-		f.setOracle(granted.EndsMillis + 1)
-		want(t, "the delegation's end",
-			f.pin(1).EndsMillis, granted.EndsMillis+1+pins.DelegationMillis)
-		want(t, "the log after the limit", string(f.Record("placement/pins")), "true")
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
+			f, granted := newPinnedFleet(t)
+			f.unfinalized.Store(true)
+			f.raisedTo.Store(level)
+			f.beginTerm()
+			f.reconnect()
+			f.holdsBack(f.report(report(200, "g", "k", 4, 1)))
+			want(t, "the log has a limit",
+				string(f.Record("placement/pins")) != "true", isLimited)
+			f.setOracle(granted.EndsMillis + 1)
+			want(t, "the delegation's end",
+				f.pin(1).EndsMillis, granted.EndsMillis+1+pins.DelegationMillis)
+			want(t, "the log after the limit", string(f.Record("placement/pins")), "true")
+		})
 	}
 }
 
