@@ -1794,14 +1794,15 @@ Of the tests, fuzzers and examples of 34cd99f6, 45 are gone at 47c6e0f9, and thi
 | Not named above: `TestAnApplicantWaitsAtTheGateAndIsToldSo` uses up the extra time first, and the pacer's tests have a larger capacity | Yes. Each follows a change of the product, with the same assertions. |
 | Not named above: `TestANodeIsLostAndReturnsWithoutWakingARange` has 800 ranges for 768, and a check of quotes no longer stops at a test's first mutant | Stricter. |
 
-## Two tests under the race detector
+## Tests under the race detector
 
-Neither's assertions, sizes or limits changed. These changes have had no second reader.
+No assertion, size or limit changed. The first two have had a second reader, [below](#a-second-reading-of-the-restored-checks-and-of-four-last-fixes), and the third has not.
 
 | test | what was wrong | change |
 |---|---|---|
 | `TestAFleetConnectsToAMemberAtAFixedRate` | The detector itself crashed, in 10 runs of 10 on seven threads and in none on one. In Go 1.26 all timers of a `synctest` bubble share one of its contexts. | It runs on one thread. |
 | `TestLocksThatNameEachOtherHoldUpNoSearch` | The package's fake range was read without its mutex, beside a write. | The fake's reads take the mutex. |
+| `TestALimitOnDelegationsLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel` | Outside simulated time, its second group called `t.Parallel` again, which panics. | Each level has a subtest. |
 
 ## The independent check, for 0.3.0
 

@@ -1,10 +1,10 @@
 # The release checks of 0.3.0
 
-A model that wrote none of the product ran these. **No answer was wrong, and no fixed bug came back.** They found
-[one bug](../bugs/pings-close-timestamp-stream.md), which is fixed, and [two tests](../replaced-tests.md#two-tests-under-the-race-detector)
-that failed under the race detector. Starved members [had no service for four minutes](#an-hour-of-load).
+A model that had written none of the product ran these. **No answer was wrong, and no fixed bug came back.** The race detector's runs found two bugs,
+[pings-close-timestamp-stream](../bugs/pings-close-timestamp-stream.md) and [handover-query-race](../bugs/handover-query-race.md), and
+[three tests](../replaced-tests.md#tests-under-the-race-detector) that failed only there. All are fixed. Starved members [had no service for four minutes](#an-hour-of-load).
 
-Until [the last runs](#the-last-runs), all shared 5 to 12 cores with other work, at load averages of 100 to 570. So the waits here
+All shared 5 to 12 cores with each other or with other work, at load averages of 80 to 570. So the waits here
 say nothing about speed. A failure that passed on replay with more room is put down to that, which the replay does not prove.
 
 ## Upgrading from 0.2.0
@@ -22,12 +22,15 @@ After finalizing, the leader and a node were killed together.
 |---|---|---|---|---|---|---|---|
 | c1cb48f9 | no | 194,018 | 28,865 | 4,809 | 510 | 0 | 0 |
 | c1cb48f9 | yes | 275,303 | 48,562 | 6,274 | 1,031 | 0 | 0 |
+| 2c3f663f | yes | 328,991 | 44,216 | 16,582 | 634 | 0 | 0 |
+| 55e25d6f | no | 205,986 | 32,278 | 6,563 | 566 | 0 | 0 |
+| 55e25d6f | yes | 278,922 | 42,822 | 11,100 | 719 | 0 | 0 |
 
 Routes, transfers and sums are counted for the four lasting gateways only. Finalizing was refused while the nodes were old. Afterwards
-0.2.0 refused a member's and a node's directory, and changed no file in them. Four splits were refused, for a move in flight or a new leader.
+0.2.0 refused a member's and a node's directory, and changed no file in them. One to three splits of each run were refused; the messages that we read named a move in flight or a new leader.
 
-The safe point never moved in these runs, though its lifetime was 2 minutes. It stands [until a leader has lasted a minute](../bugs/gc-stops-silently-amid-handovers.md),
-and restarts and starvation left few such terms. So they did not test garbage collection across an upgrade.
+The safe point never moved in the first two runs, though its lifetime was 2 minutes. It stands [until a leader has lasted a minute](../bugs/gc-stops-silently-amid-handovers.md),
+and restarts and starvation left few such terms. The later runs had a lifetime of 15 s, and collected after each upgrade and the rollback.
 
 ## Old data and backups
 
@@ -93,8 +96,11 @@ after their 10 s. The group came back by itself, while the load was still as hig
 
 | check | commit | result |
 |---|---|---|
-| `make race` | 0c264d1b | 1,351 passed and 3 failed: the bug and the two tests above. There was no race in the product. |
+| `make race` | 0c264d1b | 1,351 passed and 3 failed: the bug of the pings, and two of the tests. |
 | The scenes with the race detector | 0c264d1b | All 451 passed. |
+| `make race TESTS=faults`, for the client, the members and the agent | 2c3f663f | 295 passed and 3 failed: the race in the handover, the third test, and `TestAFileIsContinuedOnlyIfItHasAllThatTheMapHas`. That waits one real second there, and then passed three times. |
+| The same, for the storage node | 2c3f663f | **Stopped** after 29 tests, which passed. The other long tests, such as the lab's, never ran with the detector. |
+| `make race-torture`, seed 2669939673 | 2c3f663f | No violation in 175,026 operations and 7 faults. |
 | `make race-torture`, seed 2294458701 | 0c264d1b | No violation in 59,071 operations, but it got through only two faults. |
 | `make fuzz` | 0c264d1b | All 56 passed. Fourteen had made under 2,000 runs, so they ran again for 60 s, made at least 18,000, and passed. |
 | `make real`, only the scenes | 0c264d1b | 449 passed and 4 failed, at a load average of over 500. The four passed on replay. |
@@ -109,4 +115,12 @@ has asked `mustRecoverAll` for `--switched-off`, it keeps that flag, even if the
 
 ## The last runs
 
-They have yet to be made.
+These are of 55e25d6f, as are the last two upgrades above. The final code, 269b8606, differs from it in one comment and one test.
+
+| check | result |
+|---|---|
+| 119 scripts, unchanged | 116 held. Three could not set their scene: batch-reads-keep-node-hot, drain-stalls-beside-zone-in-maintenance and lock-search-panics-after-recover. They held on replay. |
+| The 18 adapted copies | All held. The two scripts that always show were left out. |
+| `make test`, from a fresh clone | All 1,851 passed, and two skipped themselves. |
+
+Among the 119, fleet-keeps-timestamps-down ran by itself, and was served well 20 s after its fault.
