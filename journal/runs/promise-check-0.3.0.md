@@ -42,3 +42,29 @@ Plays before that fix say less about forgotten votes.
 
 The flood's median wait was 10 to 38 ms on two cores. That is near the limit of those cores, and far below the members' limit on their own machines.
 Torture has not been taught agents, state directories or power cuts amid a list. The servers' datagrams were not replayed.
+
+## The last run, on 55e25d6f
+
+That commit has the release's code. Fourteen scenarios at a time ran on seed 2, on 20 cores that were saturated throughout. In 17 minutes, 98 of the 182 were started, and 92 passed.
+They had 1,783 faults, and recorded 5.9 million calls for timestamps, 272,000 IDs, 2.5 million routes, 822,000 writes, 27,500 transfers and 15,900 audits. The judges caught all 4,573 planted errors.
+**No answer was wrong, and no write was lost.** These six did not pass:
+
+| scenario | finding | afterwards |
+|---|---|---|
+| `sites-leaders` | Writes paused for 7.3 s beside a frozen zone. At its return, **timestamps stalled for 6.2 s,** and transactions for 8.2 s. A member saw 52 changes of leader. | It passed once cores were free, with 9 changes. So it failed in both crowded plays. |
+| `sites-lists`, `sites-lists-five` | `range spread` kept failing for 75 s, before any vote was attacked. In the first, a member saw 61 changes of leader. | The first passed a replay, with 45 faults and 166 elections in lists beside a lost zone. The second was not played again. |
+| `reboots` | Service resumed after 2.3 s, where 2 s are allowed. | It was not played again. |
+| `sites-together`, `many-ranges` | The limit of 10 minutes ended them, so their records were not judged. | The first had passed in the first run. The second met that limit there too, after its last step, so it has no verdict for this release. |
+
+A replay that passes does not undo a finding. Starved cores are the likely cause of each, but only the comparison with 0.2.0 above and the replays bear on that.
+
+| verdict | count | promises |
+|---|---|---|
+| Held | 109 | 1 to 14, 16 to 24, 26 to 28, 30, 31, 33, 34, 41 to 48, 50 to 52, 54, 56, 57, 60 to 62, 64, 65, 67 to 77, 79, 80, 83, 85, 87, 94, 96 to 103, 105, 106, 112 to 122, 124 to 132, 134 to 136, 145 to 153, 159 |
+| Held in the replay | 1 | 143 |
+| Broken, by late or stuck service | 5 | 15 and 144 (`sites-lists`, `sites-lists-five`), 32 and 49 (`reboots`), 123 (`sites-leaders`) |
+| Not checked here, and held in the first run | 33 | 25, 29, 35 to 40, 53, 55, 58, 59, 63, 66, 78, 81, 82, 84, 86, 88 to 93, 95, 104, 107 to 110, 133, 154 |
+| Not checked, since no scenario has them | 11 | 111, 137 to 142, 155 to 158 |
+
+Of those that held, 43 did so with only some of their scenarios played to the end. Of the first run's late scenarios, `contention`, `lost-cluster`, `bad-entries` and `sites-rules` passed here.
+Between them, the two runs judged every scenario but `many-ranges`.
