@@ -1870,3 +1870,10 @@ No mutant showed that these callers can fail.
 | The four events | 10% of all | No wrong answer, and 11,293 errors. **It ended in the first event,** when a call for the status timed out. |
 
 The generator was short of processor time in the last two even before the event. We did not separate that from the loss.
+
+## Two last changes, read by a model that wrote neither
+
+| change | as strict? |
+|---|---|
+| `power-cut-zone` in `check` | Yes. Its `recover` now shows the asked member's own certificate, as the refusal demands. It is given at the same moment, and nothing that is judged has changed. |
+| `TestALimitOnDelegationsLeavesTheLogWhenItIsLiftedAndWaitsForItsLevel` | Yes. Each level is a subtest, with the same steps and assertions. |

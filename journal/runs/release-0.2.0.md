@@ -4,7 +4,7 @@ All are of the code of "store: name a leftover that waits, and answer a node as 
 
 ## Against 0.1.1
 
-These are the p99 waits behind [the manual's table](../../docs/performance.md#timestamps-on-one-machine), in ms. The host was somewhat starved during the second run of 0.2.0.
+These are the p99 waits behind [the manual's table](figures-of-0.2.0.md#timestamps-on-one-machine), in ms. The host was somewhat starved during the second run of 0.2.0.
 
 | load | 0.1.1, without TLS | 0.2.0, with TLS |
 |---|---|---|
