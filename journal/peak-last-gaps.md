@@ -1,7 +1,7 @@
 # The last gaps at the peak
 
 **Summary.** A member's return stalls gateways because the members' other threads take half of the cores from the loops, and retries then feed the queue. Confining those threads
-lowered the usual stall but not the longest, and cost floods and a fleet's start, so it was removed. [One bug](bugs/dead-substitute.md) was fixed, with no gain that real runs could show.
+lowered the usual stall but not the longest, and cost floods and a fleet's start, so it was removed. A fix for [a dead substitute](#the-dead-substitute-by-itself) showed no gain in real runs, and was removed too.
 **The marks for the steady p99, lookups and stalls are still missed.** No answer was wrong.
 
 ## Conditions
@@ -49,6 +49,8 @@ It meets no mark that was missed, and puts two figures further from theirs. Hand
 
 ## The dead substitute, by itself
 
+A late substitute counts as demanding a pause of 20 ms. So while frontends pace by over 40 ms, a dead member still looks calm, and gateways send each batch there first. The fix counted silence as the current frontend's pause.
+
 Each build ran three times, alternately, with three faults in each run. The host withheld up to 0.4 cores, and 0.7 late in the last run with the fix.
 
 | | before | fixed |
@@ -59,7 +61,8 @@ Each build ran three times, alternately, with three faults in each run. The host
 | Steady p99, which the fix does not touch | 7.7, 15, 11 | 11, 18, 10 |
 
 The column "before" of the previous table is this build too. So its floods had a p99 of 32 to 53 in five runs, and of 124 in one, and its longest stall was 170. **These runs show no gain, and do not rule out a cost.**
-It was kept because the simulation shows the waste plainly: 73% extra messages, nearly all to a dead member.
+We first kept it, because the simulation shows the waste plainly: 73% extra messages, nearly all to a dead member.
+But `TestAnUnevenCrowdIsPacedThroughBurstsAndJitter` then passed its limit, on every run. So "gateway: never take a dead member for a calm substitute" has the fix, "gateway: count a late substitute's silence as before" removes it, and the waste is a known issue.
 
 ## Other trials
 

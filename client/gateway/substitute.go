@@ -27,12 +27,12 @@ func (d demand) recalledAt(now time.Duration) time.Duration {
 	return d.pause
 }
 
-// noteLateSubstitute counts silence as a pause like the current frontend's. A member that is dead,
-// or has just come back, demands none, and would otherwise stay everybody's substitute. But
-// lateness says nothing of one frontend while the current one has a queue too.
+// noteLateSubstitute counts silence as a long pause. A member that has just come back demands none,
+// since it answers nobody, and would otherwise stay everybody's substitute. But lateness says
+// nothing of one frontend while the current one has a queue too.
 func (c *choice) noteLateSubstitute(now time.Duration, f *Frontend) {
 	if c.current != nil && c.waits.recent <= c.current.pauses.last {
-		f.demand = demand{now, max(f.demand.recalledAt(now), c.current.demand.pause)}
+		f.demand = demand{now, max(f.demand.recalledAt(now), longPause)}
 	}
 }
 

@@ -85,17 +85,3 @@ func TestASilentSubstituteCostsOneHedge(t *testing.T) {
 	asked := float64(f.run(time.Second).load["member2"]) / gateways
 	f.wantBetween("its messages from each gateway", asked, 0, 3)
 }
-
-// Silence once counted as a pause of 20 ms, which looks calm beside one of over 40 ms.
-func TestADeadMemberIsNoSubstituteHoweverLongThePause(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 0)
-	f.warmUp(peakPerS)
-	f.frontends[2].frozenUntil = time.Hour
-	for _, fe := range f.frontends[:2] {
-		fe.listing.Interval = 48 * ms
-	}
-	f.run(500 * ms)
-	asked := float64(f.run(time.Second).load["member2"]) / gateways
-	f.wantBetween("its messages from each gateway", asked, 0, 3)
-}

@@ -13,7 +13,6 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [commits-behind-tcp](commits-behind-tcp.md): timestamps fell 7 s behind the clock, because a lossy link stalled every commit.
 - [creeping-queue](creeping-queue.md): a queue in the network came to pass for the path, until timestamps collapsed.
 - [data-above-new-cluster](data-above-new-cluster.md): a new cluster gave timestamps below its nodes' data.
-- [dead-substitute](dead-substitute.md): while the survivors paced hard, gateways sent each batch to the dead member first.
 - [deaf-voter-prevents-floor](deaf-voter-prevents-floor.md): beside a link that was cut one way, five running members committed nothing.
 - [demoted-for-full-disk](demoted-for-full-disk.md): a healthy voter is dropped in favour of one whose disk is full.
 - [diverged-member](diverged-member.md): a member whose log had forked took no entries, and was called healthy.

@@ -126,8 +126,6 @@ func TestGatewaysThatFeedASaturationAreCaught(t *testing.T) {
 		"case c.isAsBusy(f):", "case false:")
 	caught("TestASilentSubstitute", "its messages", "gateway.go",
 		"g.choice.noteLateSubstitute(now, g.substituted)", "")
-	caught("TestADeadMemberIsNoSubstitute", "its messages", "substitute.go",
-		"c.current.demand.pause)}", "longPause)}")
 	caught("TestASilentSubstitute", "repeats", "gateway.go", "standby == g.substituted", "false")
 	caught("TestAFrozenFrontendCosts", "the stall beside a pause", "gateway.go",
 		"noteRoundTrip(untilArrival)", "noteRoundTrip(costOf(untilArrival))")
