@@ -269,6 +269,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [peak-with-lingering](runs/peak-with-lingering.md) | Lingering and datagram lookups against 0.2.0, and a trial of later TCP copies. |
 | [peak-with-linger-from-load](runs/peak-with-linger-from-load.md) | The linger that follows the load, against 0.2.0 and against the build before. |
 | [peak-with-tickets](runs/peak-with-tickets.md) | Tickets, pinned loops and the cheaper client against 0.2.0, row by row against the marks. |
+| [peak-0.3.0](runs/peak-0.3.0.md) | Release 0.3.0 against 0.2.0, under each load that has a mark. |
 | [second-reading-of-the-refusals](runs/second-reading-of-the-refusals.md) | Trials of what a recovery asks, of moving in, of the role observer, and of an upgrade that was not finalized. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |
