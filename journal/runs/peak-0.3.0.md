@@ -40,3 +40,32 @@ None of 528 million answers was wrong. An unfinished run had not recovered 25 s 
 
 **A killed member's return costs more than in 0.2.0 in every pair,** and so the p99 of that event is worse too. The steady p99 is also worse than the 8.3 to 13 of
 [313bdc87](peak-with-linger-from-load.md). That ran on another VM and for shorter periods, so these runs cannot say whether the build or the host is the cause.
+
+## Five other loads
+
+The new build is 8ef29b8f. Each run played the five in this order.
+
+```sh
+meridian-lab bench all --brief --ranges 0 --duration 8s
+meridian-lab bench all --brief --gateways 4000 --rate 8e5 --ranges 0 --server-cores 4 --duration 12s   # S
+meridian-lab bench all --brief --gateways 2500 --rate 1.5e6 --skew 0 --burst 1 --ranges 0 --duration 6s
+meridian-lab bench all --brief --gateways 2500 --rate 1.5e6 --skew 0 --burst 1 --ranges 0 --duration 6s --client pd
+meridian-lab bench all --brief --gateways 250 --rate 15000 --skew 0 --burst 1 --ranges 0 --duration 5s
+```
+
+| | must reach | new 1 | new 2 | new 3 | old 1 | old 2 | old 3 |
+|---|---|---|---|---|---|---|---|
+| Without placement: p99 | 6 | 6.4 | 7.4 | 299 n | 35.1 n | 15.4 | 12.0 |
+| Median; longest; spells in 8 s | | 2.8; 14; 0 | 2.6; 23; 0 | 35; 507; 8 n | 6.5; 100; 6 n | 2.8; 35; 0 | 1.7; 29; 0 |
+| S: p99; longest | 8; 40 | 9.5; 40.7 | 8.03; 35 | 167; 342 n | 26.8; 111 n | 20.9; 90 | 18.7; 86 |
+| Median; spells in 12 s | | 4.0; 1 | 3.4; 0 | 38; 11 n | 7.3; 6 n | 3.1; 5 | 2.3; 5 |
+| 2,500 even gateways: p99 | 2.5 | 2.9 | 2.4 | 36.4 ng | 7.5 n | 5.3 | 4.2 |
+| Median; longest; spells in 6 s | | 1.7; 11; 0 | 1.5; 10; 0 | 9.2; 91; 5 ng | 2.0; 26; 0 n | 1.8; 17; 0 | 1.3; 91; 2 |
+| The same with PD's client: p99 | 30 | 42.8 | 38.4 | 283 ng | 47.4 n | 45.8 n | 58.6 |
+| Median; longest; spells in 6 s | | 16; 118; 6 | 14; 96; 6 | 58; 1,392; 6 ng | 20; 129; 6 n | 20; 121; 6 n | 17; 132; 6 |
+| 250 gateways: p99 | 0.7 | 0.77 g | 0.67 g | 0.80 g | 1.39 g | 1.21 g | 1.17 g |
+| Median | 0.35 | 0.34 g | 0.28 g | 0.34 g | 0.62 g | 0.54 g | 0.53 g |
+| Longest | | 3.2 g | 1.9 g | 2.2 g | 3.1 g | 11 g | 3.4 g |
+| Cores withheld in the first four | | 0.11 to 0.19 | 0 to 0.03 | **6.8 to 11.5** | 0.33 to 1.44 | 0.02 to 0.20 | 0 to 0.01 |
+
+None of 345 million answers was wrong. In the third new run the host withheld up to a third of the machine. **Even without that run, only the light load's median meets its mark.**
