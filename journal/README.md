@@ -236,6 +236,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
 | [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |
 | [real-machines](runs/real-machines.md) | The peak load, sick machines and a lost leader on 67 machines, against a3ea655. |
+| [against-pd-0.3.0](runs/against-pd-0.3.0.md) | Release 0.3.0 against PD and against the first working version, on one machine. |
+| [figures-of-0.2.0](runs/figures-of-0.2.0.md) | The figures that the manual gave for 0.2.0 and earlier builds. |
 | [against-pd](runs/against-pd.md) | The peak load and a lost leader on nine machines, against PD. |
 | [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
 | [whole-target](runs/whole-target.md) | 10,000 gateways and 4 million real ranges in three zones, on real machines. |

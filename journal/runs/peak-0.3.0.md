@@ -6,7 +6,7 @@ meet their marks. The host was noisy in several periods. No answer was wrong.
 ## Conditions
 
 The old build is 34cd99f6 with [today's generator](../load-generator.md) added, and ran first in each of three pairs. Each build ran its own servers and client, under TLS with
-default settings, on an EPYC VM of 32 cores. Each section had a fresh VM, and nothing was run twice. The marks are those of issue 63, for the worst of three runs. Times are in ms.
+default settings, on an EPYC VM of 32 cores. Each section had a fresh VM, and nothing was run twice. The marks are this release's aims, for the worst of three runs. Times are in ms.
 **n** marks a figure whose host withheld over 0.2 cores, and **g** one in which the generator's own lag was over a fifth of the p99. A spell is a second with a wait of over 40 ms.
 Most periods are far shorter than the marks assume, and each fault was played three times, not ten.
 
