@@ -1,7 +1,8 @@
 # The peak of 0.3.0, against 0.2.0
 
-**Summary.** At the whole target the p99 was 13 to 20 ms, against 27 to 252 in 0.2.0. The mark is 8. In the worst of three runs, only the median and the recovery from a flood
-meet their marks. The host was noisy in several periods. No answer was wrong.
+**Summary.** Over five minutes at the whole target on a quiet host, the p99 was 7.4 to 9.4 ms, and 4 seconds of 900 had a spell. In short runs on a noisier host it was 13 to 20,
+against 27 to 252 in 0.2.0. The mark is 8. **In the worst of three runs, only two medians and the recovery from a flood meet their marks.** A killed member's return costs more
+than in 0.2.0. None of 2.7 billion answers was wrong.
 
 ## Conditions
 
@@ -9,6 +10,8 @@ The old build is 34cd99f6 with [today's generator](../load-generator.md) added, 
 default settings, on an EPYC VM of 32 cores. Each section had a fresh VM, and nothing was run twice. The marks are this release's aims, for the worst of three runs. Times are in ms.
 **n** marks a figure whose host withheld over 0.2 cores, and **g** one in which the generator's own lag was over a fifth of the p99. A spell is a second with a wait of over 40 ms.
 Most periods are far shorter than the marks assume, and each fault was played three times, not ten.
+
+The three new builds differ only in tests, comments and documents. The later commit "gateway: count a late substitute's silence as before" was not timed.
 
 ## The whole target
 
@@ -40,6 +43,7 @@ None of 528 million answers was wrong. An unfinished run had not recovered 25 s 
 
 **A killed member's return costs more than in 0.2.0 in every pair,** and so the p99 of that event is worse too. The steady p99 is also worse than the 8.3 to 13 of
 [313bdc87](peak-with-linger-from-load.md). That ran on another VM and for shorter periods, so these runs cannot say whether the build or the host is the cause.
+The same code did better in [the long runs](#five-minutes-with-no-fault).
 
 ## Five other loads
 
@@ -69,3 +73,22 @@ meridian-lab bench all --brief --gateways 250 --rate 15000 --skew 0 --burst 1 --
 | Cores withheld in the first four | | 0.11 to 0.19 | 0 to 0.03 | **6.8 to 11.5** | 0.33 to 1.44 | 0.02 to 0.20 | 0 to 0.01 |
 
 None of 345 million answers was wrong. In the third new run the host withheld up to a third of the machine. **Even without that run, only the light load's median meets its mark.**
+
+## Five minutes with no fault
+
+The build is b6315ab6, at the whole target. 0.2.0 was not run, so its column is from issue 63, with the generator of that time.
+
+```sh
+meridian-lab bench all --brief --duration 300s
+```
+
+| | must reach | new 1 | new 2 | new 3 | 0.2.0 |
+|---|---|---|---|---|---|
+| Median | 7 | 3.2 g | 2.7 | 2.7 | 7 |
+| p99 | 8 | 9.4 g | 7.4 | 8.2 | 29 to 39 |
+| Longest wait | 40 | 45 g | 36 | 73 | 170 to 540 |
+| Spells in 300 s | | 1 | 0 | 3 | |
+| Lookups: p99; longest | 15 | 17.8; 99 g | 17.2; 96 | 18.4; 163 | 56 to 67 |
+| Cores withheld | | 0.09 | 0.01 | 0.00 | |
+
+None of 1,815 million answers was wrong. The third run's spells came on a quiet host, and were not traced.
