@@ -76,7 +76,7 @@ None of 345 million answers was wrong. In the third new run the host withheld up
 
 ## Five minutes with no fault
 
-The build is b6315ab6, at the whole target. 0.2.0 was not run, so its column is from issue 63, with the generator of that time.
+The build is b6315ab6, at the whole target. 0.2.0 was not run, so its column is from an earlier study, with the generator of that time.
 
 ```sh
 meridian-lab bench all --brief --duration 300s
