@@ -40,3 +40,21 @@ Times are in ms, and a cell has the three runs.
   the busiest gateways were past that limit, so PD's p99 there says only that one stock client could not get their rate. Its median is the fairer figure.
 - After a fault, PD's stall includes its clients' timers and the backlog. With a fiftieth of the load, a kill still cost 13 s in one trial.
 - The polled client is the cheapest way to use Meridian's. PD's client on Meridian was not run here. [On another machine](peak-0.3.0.md#five-other-loads) it had a p99 of about 40 ms at the first load.
+
+## Against the first working version
+
+3eba114 and 48f50241 took turns in the same way, on an EPYC VM of 32 cores. The first has no client of its own, so it met PD's, and this compares server and client together. No timestamp was wrong.
+Its first run had a noisy host, which withheld up to 0.9 cores.
+
+| load | figure | 3eba114 | 0.3.0 |
+|---|---|---|---|
+| 2,500 even gateways | median | 40; 35; 34 | 1.8; 1.6; 1.4 |
+| | p99 | 78; 68; 63 | 3.6; 2.5; 2.6 |
+| 250 even gateways | median | 1.2; 0.90; 1.1 | 0.34; 0.28; 0.27 |
+| | p99 | 18; 8.0; 15 | 0.76; 0.68; 0.62 |
+| The peak | median | 498; 274; 289 | 2.4; 2.5; 2.2 |
+| | p99 | 8,028; 6,783; 6,881 | 5.6; 7.3; 6.0 |
+| The leader is killed | longest wait | 883; 876; 864 | 22; 21; 22 |
+| The leader is frozen | longest wait | 4,284; 4,082; 4,214 | 20; 20; 20 |
+
+With 3eba114, attempts failed in the last three loads. At the peak and in the freeze, the generator was itself 0.8 to 2.5 s late at its p99, so those rows show an overload and give no ratio.
