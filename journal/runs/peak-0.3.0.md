@@ -2,7 +2,7 @@
 
 **Summary.** Over five minutes at the whole target on a quiet host, the p99 was 7.4 to 9.4 ms, and 4 seconds of 900 had a spell. In short runs on a noisier host it was 13 to 20,
 against 27 to 252 in 0.2.0. The mark is 8. **In the worst of three runs, only two medians and the recovery from a flood meet their marks.** A killed member's return costs more
-than in 0.2.0. None of 2.7 billion answers was wrong.
+than in 0.2.0. None of 2.7 billion answers was wrong. [A quicker machine](#the-whole-target-on-a-quicker-machine) met all of the target's marks but two.
 
 ## Conditions
 
@@ -92,3 +92,22 @@ meridian-lab bench all --brief --duration 300s
 | Cores withheld | | 0.09 | 0.01 | 0.00 | |
 
 None of 1,815 million answers was wrong. The third run's spells came on a quiet host, and were not traced.
+
+## The whole target on a quicker machine
+
+These last three pairs ran on an Intel Xeon VM of 32 cores, with the release's code (48f50241) and `--duration 10s`, and otherwise as in [the first section](#the-whole-target). The host withheld at most 0.02 cores.
+**Both releases are several times quicker there,** for a reason that we did not trace, so the marks are easier to meet. The new build still misses two in its worst run: the longest wait, and the lookups' p99.
+
+| | must reach | new 1 | new 2 | new 3 | old 1 | old 2 | old 3 |
+|---|---|---|---|---|---|---|---|
+| Steady: median | 7 | 0.89 g | 0.58 g | 0.84 | 0.46 | 0.45 | 0.68 |
+| p99 | 8 | 2.1 g | 2.1 g | 1.8 | 5.3 | 8.6 | 15 |
+| Longest wait | 40 | **64** g | 15 g | 13 | 14 | 41 | 52 |
+| Lookups' p99 | 15 | 11 | **16** | 14 | 11 | 13 | 18 |
+| Frozen leader: stall; at its return | 60 | 21; 11 | 28; 7 | 20; 10 | 30; 34 | 26; 27 | 47; 55 |
+| Killed leader: stall; at its return | 60 | 22; 30 | 23; 32 | 25; 15 | 39; 167 | 30; 29 | 44; 45 g |
+| Longest lookup through those | 400 | 208 | 248 | 226 | 383 | 150 | 391 |
+| Flood: p99 | 50 | 18 | 13 | 13 | 48 g | 35 g | 133 g |
+| The usual p99 is back after, s | 2 | 1.1 | 0.7 | 1.2 | 0.5 | 0.06 | 0.06 |
+
+None of 332 million answers was wrong. The median is higher than in 0.2.0 there, and a flood's end is felt for longer. Without placement, one pair had a p99 of 1.1 against 2.2.
