@@ -45,7 +45,7 @@ Torture has not been taught agents, state directories or power cuts amid a list.
 
 ## The last run, on 55e25d6f
 
-That commit has the release's code. Fourteen scenarios at a time ran on seed 2, on 20 cores that were saturated throughout. In 17 minutes, 98 of the 182 were started, and 92 passed.
+That commit has the release's code, but for one line of the client, which was [taken back afterwards](#after-the-last-change). Fourteen scenarios at a time ran on seed 2, on 20 cores that were saturated throughout. In 17 minutes, 98 of the 182 were started, and 92 passed.
 They had 1,783 faults, and recorded 5.9 million calls for timestamps, 272,000 IDs, 2.5 million routes, 822,000 writes, 27,500 transfers and 15,900 audits. The judges caught all 4,573 planted errors.
 **No answer was wrong, and no write was lost.** These six did not pass:
 
@@ -68,3 +68,8 @@ A replay that passes does not undo a finding. Starved cores are the likely cause
 
 Of those that held, 43 did so with only some of their scenarios played to the end. Of the first run's late scenarios, `contention`, `lost-cluster`, `bad-entries` and `sites-rules` passed here.
 Between them, the two runs judged every scenario but `many-ranges`.
+
+## After the last change
+
+The model that made that change ran eight scenarios on the release's code, 48f50241, on seed 3 and 32 free cores: `tickets`, `agents`, `saved-routes`, `keepers`, `stolen-relay`, `contention`, `reboots` and `sites-leaders`.
+They had 138 faults and no finding, and 31 promises held. The last two had been late on saturated cores.
