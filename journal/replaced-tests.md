@@ -1883,3 +1883,23 @@ The generator was short of processor time in the last two even before the event.
 `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` and `TestARestoreFromTheRollNeedsNoRightClock` now make their backup once every node has been vetted. No assertion or limit has changed.
 **They check less:** they no longer meet, by chance, a backup from the moment before, with which the first showed [an open bug](runs/release-0.3.0.md#the-last-run-of-ci).
 A model that did not write the change read it, and agrees. It adds that a backup with only some newcomers is no longer met either, with or without a roll.
+
+## Tests that were renamed with the words
+
+[The new words](one-meaning.md) changed only their names and comments.
+
+| was | is |
+|---|---|
+| `TestAHandshakeNeedsATurnOnlyToCompute` | `TestAHandshakeNeedsAPermitOnlyToCompute` |
+| `TestALeaderWhoseDiskHangsLosesItsLeaseEvenWithNoSuccessor` | `TestALeaderWhoseDiskHangsLosesItsMandateEvenWithNoSuccessor` |
+| `TestAPinLastsWhileItsLeaseIsRenewed` | `TestAPinLastsWhileItsDelegationIsRenewed` |
+| `TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheLease` | `TestAPinnedRouteChangesWithoutItsHolderOnlyAfterTheDelegation` |
+| `TestARequestStopsWaitingForItsTurnWhenItsCallEnds` | `TestARequestStopsWaitingForItsPermitWhenItsCallEnds` |
+| `TestCostlyEntriesAreSpreadOverTurns` | `TestCostlyEntriesAreSpreadOverIterations` |
+| `TestCrashInALargeTurnDoesNotLeaveAReplicaTwoChangesBehind` | `TestCrashInALargeIterationDoesNotLeaveAReplicaTwoChangesBehind` |
+| `TestHandshakesThatTakeNoTurnsAreCaught` | `TestHandshakesThatTakeNoPermitsAreCaught` |
+| `TestLaneThatIsBehindGetsHalfOfALongTurn` | `TestLaneThatIsBehindGetsHalfOfALongIteration` |
+| `TestLargeCompressedRequestsTakeTurns` | `TestLargeCompressedRequestsNeedPermits` |
+| `TestSlowSenderGetsOneSliceOfEachTurn` | `TestSlowSenderGetsOneSliceOfEachIteration` |
+| `TestTurnsGoToMembersAndBegunHandshakesFirst` | `TestPermitsGoToMembersAndBegunHandshakesFirst` |
+| `TestWakingYieldsWhileTurnsAreLong` | `TestWakingYieldsWhileIterationsAreLong` |
