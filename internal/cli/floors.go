@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -26,9 +27,18 @@ func (n *wholeNumber) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// thousands matches a number in groups of three digits. Any other comma may be a decimal one.
+var thousands = regexp.MustCompile(`^[1-9]\d{0,2}((,\d{3})+|(_\d{3})+)$`)
+
 func ungrouped(number string) string {
-	return strings.NewReplacer(",", "", "_", "").Replace(strings.Trim(number, " \t\r\n\""))
+	number = unquoted(number)
+	if !thousands.MatchString(number) {
+		return number
+	}
+	return strings.NewReplacer(",", "", "_", "").Replace(number)
 }
+
+func unquoted(text string) string { return strings.Trim(text, " \t\r\n\"") }
 
 // timestampFloor is a timestamp, or the last one of a time.
 type timestampFloor timestamp.Timestamp
@@ -48,8 +58,16 @@ var timeLayouts = []string{
 }
 
 func parseFloor(text string, now time.Time) (timestamp.Timestamp, error) {
+	text = unquoted(text)
+	if hasTwoZones(text) {
+		return 0, fmt.Errorf("%.60q has two time zones: give either the offset or UTC", text)
+	}
+	if beginsWithDate(text, now) {
+		return 0, fmt.Errorf("%.40q could be a counter, or the digits of a date: write a time as "+
+			"2027-01-10T05:00:00Z, or a counter in groups of three digits, as 52,000", text)
+	}
 	for _, layout := range timeLayouts {
-		if at, err := time.Parse(layout, strings.Trim(text, " \t\r\n\"")); err == nil {
+		if at, err := time.Parse(layout, text); err == nil {
 			return lastOf(at)
 		}
 	}
@@ -76,6 +94,23 @@ func parseFloor(text string, now time.Time) (timestamp.Timestamp, error) {
 		return lastOf(at)
 	}
 	return timestamp.Timestamp(number), nil
+}
+
+// offsetBeforeUTC has the group offset.
+var offsetBeforeUTC = regexp.MustCompile(`[-+]([\d:]+) (?:UTC|GMT|Z)$`)
+
+// hasTwoZones says whether a time ends in an offset and in a name that contradicts it.
+func hasTwoZones(text string) bool {
+	found := offsetBeforeUTC.FindStringSubmatch(text)
+	return found != nil && strings.Trim(found[1], "0:") != ""
+}
+
+// beginsWithDate says whether the first eight characters are a day within a year of now, as
+// `date +%Y%m%d` prints it.
+func beginsWithDate(text string, now time.Time) bool {
+	const layout = "20060102"
+	day, err := time.Parse(layout, text[:min(len(text), len(layout))])
+	return err == nil && day.After(now.AddDate(-1, 0, 0)) && day.Before(now.AddDate(1, 0, 0))
 }
 
 // lastOf returns the last timestamp of a millisecond, or of a second that has no fraction.

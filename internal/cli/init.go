@@ -13,8 +13,8 @@ import (
 
 type initCmd struct {
 	TimestampsAbove timestampFloor `group:"Taking over a database" placeholder:"T" help:"The old oracle's last timestamp, or a later one, or a time such as 2027-01-10T05:00:00Z."`
-	IDsAbove        wholeNumber    `group:"Taking over a database" name:"ids-above" placeholder:"N" help:"The last ID that the old coordinator allocated, or a higher one."`
-	ClusterID       wholeNumber    `group:"Taking over a database" name:"cluster-id" placeholder:"C" help:"The cluster ID that the storage nodes have stored (default: a new one)."`
+	IDsAbove        wholeNumber    `group:"Taking over a database" name:"ids-above" placeholder:"N" help:"The last ID that the old coordinator allocated, or a higher one. It needs --timestamps-above."`
+	ClusterID       wholeNumber    `group:"Taking over a database" name:"cluster-id" placeholder:"C" help:"The cluster ID that the storage nodes have stored (default: a new one). It needs --timestamps-above."`
 	operatorFlags
 }
 
@@ -35,15 +35,22 @@ To take over a database from PD or another oracle, stop that first, and say how 
         --cluster-id 7320163459128735211`
 }
 
-func (c initCmd) Run(ctx context.Context) error {
-	// Members that have just been started need a moment, so say nothing of waiting at first.
-	const quietAtFirst = time.Second
-	sayAt := time.Now().Add(quietAtFirst)
-	origin := leadership.Origin{
+func (c initCmd) origin() leadership.Origin {
+	return leadership.Origin{
 		Timestamp: timestamp.Timestamp(c.TimestampsAbove),
 		ID:        uint64(c.IDsAbove),
 		Cluster:   uint64(c.ClusterID),
 	}
+}
+
+// Validate runs before any member is called, since one of release 0.3.0 would not refuse.
+func (c initCmd) Validate() error { return c.origin().CheckHasFloor() }
+
+func (c initCmd) Run(ctx context.Context) error {
+	// Members that have just been started need a moment, so say nothing of waiting at first.
+	const quietAtFirst = time.Second
+	sayAt := time.Now().Add(quietAtFirst)
+	origin := c.origin()
 	founded, err := c.api.Init(ctx, origin, func(why string) {
 		if time.Now().After(sayAt) {
 			fmt.Fprintln(os.Stderr, why)

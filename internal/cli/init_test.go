@@ -37,10 +37,14 @@ func TestANewClusterBeginsAboveAnotherOracle(t *testing.T) {
 		"Unix nanoseconds")
 	tomorrow := time.Now().Add(24 * time.Hour).Format(time.RFC3339)
 	s.until(cmdline.ExitBadInput, "init --timestamps-above "+tomorrow, "too far ahead")
-	s.until(cmdline.ExitBadInput, fmt.Sprint("init --ids-above ", floor), "must be below")
+	s.until(cmdline.ExitBadInput, fmt.Sprint("init --timestamps-above 7 --ids-above ", floor),
+		"must be below")
+	s.until(cmdline.ExitBadInput, "init --ids-above 52000", "need --timestamps-above")
+	s.until(cmdline.ExitBadInput, "init --cluster-id 7320", "need --timestamps-above")
 	s.shows(moveIn, "luster 7320")
 	s.shows(moveIn, "Cluster 7320 exists already")
-	s.until(cmdline.ExitRefused, "init --cluster-id 7321", "cluster 7320 exists already")
+	s.until(cmdline.ExitRefused, "init --timestamps-above 7 --cluster-id 7321",
+		"cluster 7320 exists already")
 	for _, when := range []string{"at first", "after a restart"} {
 		got, err := strconv.ParseUint(strings.TrimSpace(s.until(0, "timestamp", "")), 10, 64)
 		if err != nil || got <= uint64(floor) {

@@ -23,6 +23,7 @@ var (
 	printedTime = regexp.MustCompile(`^[A-Z]{3} ([A-Z]{3} \d\d?) (\S+) (\S+) (\d{4})$`)
 	// typedZone has the groups sign, hours and minutes. Go prints a name after the offset.
 	typedZone = regexp.MustCompile(`^(?:Z|UTC|GMT|(?:UTC|GMT)? ?([-+])(\d\d??):?(\d\d)?(?: \w+)?)$`)
+	halfOfDay = regexp.MustCompile(`^[AP]M| [AP]M$`)
 )
 
 func (f *offByFlag) UnmarshalText(text []byte) error {
@@ -70,8 +71,10 @@ func offsetOf(zone string) (offset, whyNot string) {
 	switch {
 	case zone == "":
 		return "", "has no time zone"
-	case strings.HasPrefix(zone, "AM"), strings.HasPrefix(zone, "PM"):
+	case halfOfDay.MatchString(zone):
 		return "", "is not by the 24-hour clock"
+	case hasTwoZones(zone):
+		return "", "has two time zones"
 	case typed == nil:
 		return "", "has a time zone that is neither UTC nor an offset"
 	case typed[1] == "":

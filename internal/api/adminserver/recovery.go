@@ -29,6 +29,9 @@ func (s *Server) found(r *http.Request) (any, error) {
 			"and %d is not: give the last ID that the old coordinator allocated, and no timestamp",
 			uint64(rangemap.MaxLearnedID), origin.ID)
 	}
+	if err := origin.CheckHasFloor(); err != nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
+	}
 	err = s.member.Found(r.Context(), origin)
 	if errors.Is(err, leadership.ErrFloorAhead) {
 		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)

@@ -51,6 +51,16 @@ type Origin struct {
 	LeadMillis int64 `json:"lead_ms,omitempty"`
 }
 
+// CheckHasFloor refuses an origin that tells of an earlier database, but not of its timestamps.
+// Storage nodes need not report theirs, so nothing else could keep reads from missing that data.
+func (o Origin) CheckHasFloor() error {
+	if o.Timestamp == 0 && (o.ID != 0 || o.Cluster != 0) {
+		return errors.New("--cluster-id and --ids-above take over a database, and so need " +
+			"--timestamps-above: give the old oracle's last timestamp (docs/moving-in.md)")
+	}
+	return nil
+}
+
 // OriginIn returns false for a cluster that an earlier release has founded.
 func OriginIn(records map[string][]byte) (o Origin, found bool) {
 	return o, json.Unmarshal(records[OriginKey], &o) == nil
