@@ -31,12 +31,18 @@ func originOf(l *Leader) origin {
 // routesAtOnce says whether the range of a bootstrap may have a route before it has reported. A
 // used one may have data above the cluster's timestamps.
 func (o origin) routesAtOnce(first *rangemap.Range) bool {
-	return o.Origin == nil || registry.LooksUnused(first)
+	return o.Origin == nil || o.isUnused(first)
+}
+
+// isUnused is false for a range with an ID that only the old coordinator can have given.
+func (o origin) isUnused(first *rangemap.Range) bool {
+	isBrought := o.Origin != nil && uint64(first.ID) <= o.ID
+	return registry.LooksUnused(first) && !isBrought
 }
 
 // noteFirstRange tells the registry of the range of the bootstrap, which is zero before that.
 func (o origin) noteFirstRange(first *rangemap.Range) {
-	if registry.LooksUnused(first) {
+	if o.isUnused(first) {
 		o.leader.registry.UnusedFirstRange = first.ID
 	}
 }
@@ -46,6 +52,10 @@ func (o origin) noteFirstRange(first *rangemap.Range) {
 func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 	l := o.leader
 	id := h.From()
+	isAhead, err := o.isAhead(ctx, timestamp.Timestamp(h.HighestTimestamp))
+	if err != nil {
+		return err
+	}
 	var refusal error
 	decide := func(m *rangemap.Map) ([]registry.Record, error) {
 		if err := l.registry.CheckMayServe(id, trust.CallerFrom(ctx)); err != nil {
@@ -60,9 +70,8 @@ func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 			return nil, err
 		}
 		safePoint := timestamp.Timestamp(points.Collected)
-		clockMillis, _ := l.member.OracleTime()
 		var record registry.Record
-		record, refusal = l.registry.Vet(m.Node(id), h.Figures, safePoint, clockMillis)
+		record, refusal = l.registry.Vet(m.Node(id), h.Figures, safePoint, isAhead)
 		if record.TurnedAway && !former.TurnedAway {
 			slog.Warn("turning a storage node away", "why", refusal)
 		}
@@ -74,6 +83,19 @@ func (o origin) vet(ctx context.Context, h pdext.Heartbeat) error {
 		return err
 	}
 	return refusal
+}
+
+// isAhead says whether a timestamp is above all that this cluster has given. The logged clock
+// cannot show that, since every recent write is above it. Nor can the ceiling, which would let in
+// foreign data that is up to 3 s ahead. Older data needs no timestamp, which may itself be waiting
+// for a newcomer to keep the roll.
+func (o origin) isAhead(ctx context.Context, highest timestamp.Timestamp) (bool, error) {
+	l := o.leader
+	if clockMillis, _ := l.member.OracleTime(); highest <= timestamp.At(clockMillis) {
+		return false, nil
+	}
+	now, err := l.member.Timestamp(ctx)
+	return highest > now, l.asNotLeader(ctx, err)
 }
 
 // logLead lowers the record of the clock's lead, as the wall clock catches up. It never raises it,

@@ -14,6 +14,10 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		outlasts    = "TestWhatVettingHasFoundOutlastsAFailoverAndARestore"
 		seemedEmpty = "TestANodeThatSeemedEmpty"
 		inherited   = "TestANodeOfAnEarlierMeridianCluster"
+		anyStage    = "TestARestoreAtAnyStage"
+		unsound     = "TestARestoreWithoutARollStill"
+		tooLow      = "TestAFloorThatIsTooLow"
+		originGo    = "internal/placement/origin.go"
 		noHold      = "TestNoHoldIsSetOnASnapshotThatWasCollectedBeforeARestore"
 	)
 	for name, m := range map[string]struct{ File, Old, New, By, Says string }{
@@ -22,8 +26,8 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: turnedAway, Says: `answered with ""`,
 		},
 		"data that the clock has passed": {
-			File: newcomersGo, Old: "(n.Totals.Replicas > 0 ||", New: "(true ||",
-			By: "TestALaterNodeWaits", Says: "a node that comes late is let in: got true",
+			File: newcomersGo, Old: "(hasRoute || isOurs)", New: "true",
+			By: turnedAway, Says: `answered with ""`,
 		},
 		"a refusal beside known ranges": {
 			File: newcomersGo, Old: "!wasAhead", New: "(!wasAhead || true)",
@@ -48,7 +52,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		},
 		"a used first range": {
 			File: "internal/placement/origin.go",
-			Old:  "|| registry.LooksUnused(first)", New: "|| true",
+			Old:  "|| o.isUnused(first)", New: "|| true",
 			By: "TestAUsedFirstRange", Says: "routes",
 		},
 		"a refusal in the roll": {
@@ -61,7 +65,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: outlasts, Says: "once our range is on it",
 		},
 		"a forgotten node's own word": {
-			File: newcomersGo, Old: "!(mayBeOurs && node.isVouchedFor)", New: "!mayBeOurs",
+			File: newcomersGo, Old: "!(mayBeOurs && isOurs)", New: "!mayBeOurs",
 			By: outlasts, Says: "on its own word",
 		},
 		"a node that seems empty": {
@@ -105,6 +109,34 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 		"a node of PD after a restore": {
 			File: newcomersGo, Old: " || t.Origin.Founding != 0)", New: ")",
 			By: "TestOurNodeMovesInFromPD", Says: "later data is let in",
+		},
+		"a write that the logged clock has not passed": {
+			File: originGo, Old: "return highest > now,", New: "return now != 0,",
+			By: anyStage, Says: "has data up to",
+		},
+		"a forgotten node that is ahead": {
+			File: newcomersGo, Old: "!isAhead && ", New: "",
+			By: unsound, Says: "ahead of the timestamps is let in",
+		},
+		"a refusal in the backup": {
+			File: newcomersGo, Old: " || record.TurnedAway {", New: " {",
+			By: unsound, Says: "has as refused is let in",
+		},
+		"a new node after a restore": {
+			File: newcomersGo, Old: "record.NewIn = t.Generation", New: "",
+			By: unsound, Says: "never had a fence is let in",
+		},
+		"a route beside a newcomer": {
+			File: newcomersGo, Old: " || t.isHeldToFloor(node.Record)", New: "",
+			By: tooLow, Says: "also on a newcomer is taken",
+		},
+		"vouching above the floor": {
+			File: newcomersGo, Old: "!t.isHeldToFloor(record))", New: "true)",
+			By: tooLow, Says: "node 2 is let in",
+		},
+		"a first range of the old coordinator": {
+			File: originGo, Old: "&& !isBrought", New: "&& (true || isBrought)",
+			By: "TestAnUnsplitRange", Says: "its node is let in",
 		},
 		"a collected snapshot": {
 			File: "internal/placement/safepoint.go",

@@ -105,6 +105,9 @@ func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
 			if !isLetIn && !strings.Contains(said, "meridian init --timestamps-above") {
 				t.Errorf("the refusal has no remedy: %s", said)
 			}
+			if c.floor != 0 {
+				want(t, "node 3, which shares the ranges", a.tellData(3, 0, protocol.Node{}), "")
+			}
 			a.takes(report(100, "", "g", 5, 5)) // The first range has split.
 			want(t, "a range on the node is taken", a.takes(report(200, "g", "p", 5, 5)), isLetIn)
 		})
@@ -258,6 +261,42 @@ func TestDataThatTheClusterHasStampedNeedsNoFloor(t *testing.T) {
 	want(t, "it is let in on its own word", a.tellData(7, 9, stamped) == "", false)
 	a.takes(on(report(100, "", "", 1, 4), 1, 7))
 	want(t, "its heartbeat, once our range is on it", a.tellData(7, 9, stamped), "")
+}
+
+// Node 2 has foreign data that the clock has passed, and that the operator's floor has missed.
+func TestAFloorThatIsTooLowIsNoticedBesideAnAcceptedNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, earlier-1)
+	shared := on(report(200, "", "", 5, 5), 1, 2)
+	want(t, "node 1", a.tellData(1, 9, protocol.Node{HighestTimestamp: earlier - 1}), "")
+	want(t, "a range that is also on a newcomer is taken", a.takes(shared), false)
+	for range 2 {
+		said := a.tellData(2, 9, protocol.Node{HighestTimestamp: earlier})
+		want(t, "node 2 is let in", said == "", false)
+		want(t, "a range that is also on that node is taken", a.takes(shared), false)
+	}
+}
+
+func TestAnUnsplitRangeWithAnIDOfTheOldCoordinatorIsVetted(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, floor := range map[string]uint64{"no floor": 0, "too low a floor": earlier - 1} {
+		t.Run(name, func(t *testing.T) {
+			a := newEmptyGroup(t).members[0]
+			a.found(leadership.OriginKey,
+				leadership.Origin{ID: 52000, Timestamp: timestamp.Timestamp(floor)})
+			a.bootstrap()
+			var data protocol.Node
+			if floor != 0 {
+				data.HighestTimestamp = earlier
+			}
+			want(t, "its node is let in", a.tellData(1, 1, data) == "", false)
+			want(t, "it is taken", a.takes(on(report(100, "", "", 1, 1), 1)), false)
+		})
+	}
 }
 
 func TestOnlyANodeThatIsLetInIsAskedToKeepTheRoll(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
@@ -303,6 +304,9 @@ func (s Survey) plan(
 	}
 	if s.isRestore || !call.hasRoll() || isBeyond(call.newest, state) {
 		state.Records = placement.WithoutSilences(state.Records)
+	}
+	if s.isRestore && !call.missesNoRoll() {
+		state.Records = registry.WithUnknownNodes(state.Records)
 	}
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)

@@ -166,7 +166,7 @@ func (t *Table) Admit(
 			"give this one a certificate with its own name", errRefused, j.Caller, maxNodesOfHolder)
 	}
 	if t.Nodes[j.ID] == nil {
-		record.Newcomer = t.needsVetting(j)
+		t.noteNew(&record, j)
 		record.Keeper = j.IsKeeper()
 	}
 	if err := t.checkNotInherited(j); err != nil {

@@ -19,17 +19,39 @@ import (
 // That the clock has passed such data shows nothing, since a transaction that began below it may
 // still run. Only the operator's floor and the safe point are below every transaction.
 //
-// One that seems empty and tells no timestamp may only be slow to load its ranges. Unless the
-// operator has given a floor, it stays in doubt until one of the cluster's own ranges vouches for
-// it by having a replica there. A node that a recovery has forgotten gets back in the same way.
+// If the operator has given a floor, no range has a route while one of its nodes is new. So a new
+// node has no write of this cluster's, and all its data must be below the floor.
+//
+// Without a floor, a node that seems empty and tells no timestamp may only be slow to load its
+// ranges. It stays in doubt until one of the cluster's own ranges vouches for it by having a
+// replica there.
+//
+// A recovery can forget that a node was let in, and with it all that could vouch for the node.
+// That the log lacks a verdict then shows nothing, so the node is turned away only on evidence: its
+// data is above a timestamp that was taken after its heartbeat had arrived. See mayBeForgotten.
 //
 // A node that fails is turned away, and nothing else changes. Raising the cluster's time instead
 // would let any stolen certificate move it for good.
 
 // MoveInRemedy tells an operator what to do about a node that is turned away.
-const MoveInRemedy = "to take over its database, found the cluster again on empty directories " +
-	"with `meridian init --timestamps-above` (docs/moving-in.md); " +
-	"to use it as a new node, empty its own directory"
+const MoveInRemedy = "if another oracle has served its database, start the members on new " +
+	"directories, and take that over with `meridian init --timestamps-above` " +
+	"(docs/moving-in.md); " + KeepDirectory
+
+// KeepDirectory ends the advice about a node whose data the cluster does not take.
+const KeepDirectory = "keep the node's directory, which may hold the only copy of its data, " +
+	"and to add its machine as a new node, start it on another directory"
+
+const unknownNodesKey = "placement/unknown-nodes"
+
+// WithUnknownNodes returns a copy of a backup's records that says that the cluster may have let in
+// nodes of which they know nothing. That is never taken back, since such a node may stay off for
+// any time.
+func WithUnknownNodes(records map[string][]byte) map[string][]byte {
+	changed := map[string][]byte{unknownNodesKey: []byte("true")}
+	maps.Copy(changed, records)
+	return changed
+}
 
 // IsUnvetted says that no heartbeat of the node has been accepted yet.
 func (r *Record) IsUnvetted() bool { return r.Newcomer || r.TurnedAway }
@@ -49,6 +71,39 @@ func (t *Table) needsVetting(j Joiner) bool {
 	return t.Origin != nil && (t.Generation == 1 || !hasRun || t.Origin.Founding != 0)
 }
 
+// noteNew marks the record of a node that registers for the first time in this log.
+func (t *Table) noteNew(record *Record, j Joiner) {
+	record.Newcomer = t.needsVetting(j)
+	isUnfenced := j.FencedBy != nil && *j.FencedBy == protocol.NoFounding
+	if record.Newcomer && isUnfenced && t.Generation > 1 {
+		record.NewIn = t.Generation
+	}
+}
+
+// isSurelyNew says that no earlier generation can have let in a node that is in doubt.
+func (t *Table) isSurelyNew(record Record) bool {
+	return t.Generation == 1 || record.NewIn == t.Generation
+}
+
+// mayBeForgotten says that an earlier generation may have let in a node that is in doubt. One that
+// stores fences would have said so if it were new. Any other looks just like a foreign node, and is
+// taken for ours only if a restore has had no roll to name the cluster's nodes.
+func (t *Table) mayBeForgotten(record Record) bool {
+	if t.isSurelyNew(record) || record.TurnedAway {
+		return false
+	}
+	return record.storesFences() || t.Log.Record(unknownNodesKey) != nil
+}
+
+func (r Record) storesFences() bool {
+	return r.Can(protocol.Incarnates) || r.Can(protocol.ReportsAtOnce)
+}
+
+// isHeldToFloor says that a node's ranges have no routes until it has been let in.
+func (t *Table) isHeldToFloor(record Record) bool {
+	return t.Origin != nil && t.Origin.Timestamp != 0 && t.isSurelyNew(record)
+}
+
 // checkNotInherited refuses a node that another Meridian group with this cluster's ID has fenced,
 // or may have. This group lacks that one's rules, holds and revocations, and the node would store
 // none of its rolls. A node without the extensions keeps no trace of any coordinator.
@@ -56,7 +111,7 @@ func (t *Table) checkNotInherited(j Joiner) error {
 	if t.Origin == nil || t.Origin.Founding == 0 {
 		return nil // Nodes keep away from a cluster whose ID is not theirs.
 	}
-	const remedy = "start the members on empty directories, and run `meridian restore` in place " +
+	const remedy = "start the members on new directories, and run `meridian restore` in place " +
 		"of `init` (docs/recovery.md)"
 	if j.FencedBy == nil {
 		if j.Abilities == 0 && j.Claim.Incarnation.Run == 0 {
@@ -70,8 +125,7 @@ func (t *Table) checkNotInherited(j Joiner) error {
 		return nil
 	}
 	return fmt.Errorf("%w: an earlier Meridian cluster has served node %d, so `init --cluster-id` "+
-		"cannot take it over: %s; to use it as a new node, empty its own directory",
-		errRefused, j.ID, remedy)
+		"cannot take it over: %s; %s", errRefused, j.ID, remedy, KeepDirectory)
 }
 
 // Inherited lists the nodes that checkNotInherited has lately refused.
@@ -89,9 +143,10 @@ func (t *Table) noteInherited(id rangemap.NodeID) {
 }
 
 // Vet judges a heartbeat of a node that IsInDoubt. It returns the node's next record, and why the
-// node is turned away, if it is. No later timestamp of the cluster is below clockMillis.
+// node is turned away, if it is. isAhead says that its data is above a timestamp that was taken
+// after the heartbeat had arrived.
 func (t *Table) Vet(
-	n *rangemap.Node, f protocol.Figures, safePoint timestamp.Timestamp, clockMillis int64,
+	n *rangemap.Node, f protocol.Figures, safePoint timestamp.Timestamp, isAhead bool,
 ) (record Record, refusal error) {
 	node := t.Nodes[n.ID]
 	record = node.Record
@@ -99,12 +154,14 @@ func (t *Table) Vet(
 	bringsRanges := node.HasShownRanges || int(f.Stats.GetRegionCount()) > n.Totals.Replicas
 	// A later generation may have forgotten that it let a newcomer in.
 	mayBeOurs := record.Unvouched || (record.Newcomer && t.Generation > 1)
-	isUntold := highest == 0 && t.Origin.Timestamp == 0 && !(mayBeOurs && node.isVouchedFor)
+	isOurs := node.isVouchedFor || t.mayBeForgotten(record)
+	isUntold := highest == 0 && t.Origin.Timestamp == 0 && !(mayBeOurs && isOurs)
 	// A range that has a route can be written before all its nodes are vetted. But data that has
-	// once been ahead of the clock is another oracle's.
+	// once been ahead of the timestamps is another oracle's.
 	wasAhead := record.TurnedAway && !record.Unvouched
-	mayBeStampedHere := highest <= timestamp.At(clockMillis) && !wasAhead
-	isStampedHere := mayBeStampedHere && (n.Totals.Replicas > 0 || node.isVouchedFor)
+	hasRoute := n.Totals.Replicas > 0
+	mayBeStampedHere := !isAhead && !wasAhead && (hasRoute || !t.isHeldToFloor(record))
+	isStampedHere := mayBeStampedHere && (hasRoute || isOurs)
 	isLater := highest > max(t.Origin.Timestamp, safePoint, protocol.NoTimestamp) && !isStampedHere
 	switch {
 	case isLater:
@@ -123,15 +180,18 @@ func (t *Table) Vet(
 	}
 	record.Newcomer = false
 	record.TurnedAway = refusal != nil
+	if !record.IsInDoubt() {
+		record.NewIn = 0
+	}
 	return record, refusal
 }
 
 // remedyFor is for a node whose data is later. One that has stored this cluster's fence would not
 // get into another.
 func remedyFor(record Record) string {
-	if record.Can(protocol.Incarnates) || record.Can(protocol.ReportsAtOnce) {
+	if record.storesFences() {
 		return "it is let in once the safe point has passed that time (see `meridian gc`); " +
-			"to use it as a new node, empty its own directory"
+			KeepDirectory
 	}
 	return MoveInRemedy
 }
@@ -176,13 +236,14 @@ func (t *Table) CheckVetted(r *rangemap.Range, reporter rangemap.NodeID) error {
 				"cluster's timestamps: %s", errRefused, r.ID, replica.Node, MoveInRemedy)
 		}
 		mayReport := reporter == replica.Node || reporter == 0
-		if !mayReport || (r.ID == t.UnusedFirstRange && LooksUnused(r)) {
+		isAwaited := mayReport || t.isHeldToFloor(node.Record)
+		if !isAwaited || (r.ID == t.UnusedFirstRange && LooksUnused(r)) {
 			continue
 		}
 		if node.Record.Newcomer {
 			node.HasShownRanges = true
-			return fmt.Errorf("%w: node %d is new, and must send a heartbeat before it reports",
-				errRefused, replica.Node)
+			return fmt.Errorf("%w: node %d is new, and must send a heartbeat before its ranges "+
+				"report", errRefused, replica.Node)
 		}
 		if !node.isVouchedFor {
 			node.HasShownRanges = true

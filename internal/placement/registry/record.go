@@ -73,6 +73,9 @@ type Record struct {
 	// Unvouched says that it tells no timestamp, and is not known to hold any of the cluster's own
 	// ranges.
 	Unvouched bool `json:"unvouched,omitempty"`
+	// NewIn is the generation, after the first, in which a node that is still in doubt has
+	// registered without having stored any fence.
+	NewIn uint64 `json:"new_in,omitempty"`
 }
 
 // OtherAddrs are the further addresses that TiKV registers. They are only kept and passed on.

@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/recovery"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -36,30 +35,6 @@ func planOf(t *testing.T, printed string) (plan recovery.Plan) {
 func backUp(t *testing.T, c *cluster.Cluster) (file string) {
 	file = filepath.Join(t.TempDir(), "backup")
 	operate(t, c, "backup", file, "--addr", c.AddrFlag())
-	return file
-}
-
-// backUpOnceVetted waits for each node's first heartbeat. Without a roll, a backup from before
-// all of those restores to a cluster that turns its nodes away (docs/known-issues.md).
-func backUpOnceVetted(t *testing.T, c *cluster.Cluster) (file string) {
-	labtest.Await(t, func() error {
-		file = backUp(t, c)
-		stored, err := os.ReadFile(file)
-		labtest.Must(t, err)
-		state, err := recovery.DecodeBackup(stored)
-		labtest.Must(t, err)
-		for key := range state.Records {
-			if !strings.HasPrefix(key, registry.KeyPrefix) {
-				continue
-			}
-			var record registry.Record
-			labtest.Must(t, registry.DecodeRecord(state.Records, key, &record))
-			if record.Newcomer {
-				return fmt.Errorf("node %d has yet to be vetted", record.ID)
-			}
-		}
-		return nil
-	})
 	return file
 }
 
@@ -173,7 +148,7 @@ func restoreUnderSlowClocks(t *testing.T, needsTime bool) {
 	setWalls(-time.Hour)
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	awaitNodes(t, c, 3)
-	file := backUpOnceVetted(t, c)
+	file := backUp(t, c)
 	setWalls(0)
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	swap(t, c, "key", "", "after the backup")
