@@ -45,7 +45,8 @@ A first range that looks unused has a route at once, as under PD, even if its no
 
 ## What no vetting can know
 
-Three cases remain, and each was weighed again. In all of them the coordinator hears exactly what it would hear from a sound cutover, so they are assumptions in the promises.
+Three cases were left in 0.3.0, and the table has the reasons of that time. The second [has since been closed](bugs/unsplit-range-moves-in-unvetted.md), and the first narrowed.
+A restore that forgets a verdict is [a fourth](bugs/newcomers-backup-turns-nodes-away.md).
 
 | case | what could be done | why it is not |
 |---|---|---|

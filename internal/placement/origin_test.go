@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -297,6 +298,19 @@ func TestAnUnsplitRangeWithAnIDOfTheOldCoordinatorIsVetted(t *testing.T) {
 			want(t, "it is taken", a.takes(on(report(100, "", "", 1, 1), 1)), false)
 		})
 	}
+}
+
+// The operator has said nothing of a database, and the node says just what an empty TiKV would.
+func TestAnUnsplitRangeOfAnotherOracleHasNoRouteAfterAPlainInit(t *testing.T) {
+	knownbug.Expect(t, "unsplit-range-moves-in-unvetted", "the range is taken: got true")
+	if seeded.Replayed(t) {
+		return
+	}
+	a := newFoundedGroup(t, 0)
+	a.tellData(1, 1, protocol.Node{})
+	brought := on(report(100, "", "", 1, 1), 1)
+	brought.ApproximateKeys = 400_000
+	want(t, "the range is taken", a.takes(brought), false)
 }
 
 func TestOnlyANodeThatIsLetInIsAskedToKeepTheRoll(t *testing.T) {
