@@ -127,7 +127,7 @@ func TestEachGuardOfOldDataIsMissedWhenTakenOut(t *testing.T) {
 			By: unsound, Says: "never had a fence is let in",
 		},
 		"a route beside a newcomer": {
-			File: newcomersGo, Old: " || t.isHeldToFloor(node.Record)", New: "",
+			File: newcomersGo, Old: "t.isHeldToFloor(node.Record) &&", New: "false &&",
 			By: tooLow, Says: "also on a newcomer is taken",
 		},
 		"vouching above the floor": {

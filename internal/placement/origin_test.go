@@ -106,9 +106,6 @@ func TestANodeWhoseDataMayBeAheadIsTurnedAway(t *testing.T) {
 			if !isLetIn && !strings.Contains(said, "meridian init --timestamps-above") {
 				t.Errorf("the refusal has no remedy: %s", said)
 			}
-			if c.floor != 0 {
-				want(t, "node 3, which shares the ranges", a.tellData(3, 0, protocol.Node{}), "")
-			}
 			a.takes(report(100, "", "g", 5, 5)) // The first range has split.
 			want(t, "a range on the node is taken", a.takes(report(200, "g", "p", 5, 5)), isLetIn)
 		})

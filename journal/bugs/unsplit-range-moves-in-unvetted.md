@@ -20,7 +20,7 @@ had to be judged by the clock.
 **Wrong guesses.** The last rule had been rejected, because a node that was down during the cutover gets writes from its peers. It gets them only if their range has a route, which already
 waited for its registration. Withholding every first range's route under a floor does not work: a new node learns that its offer was taken by looking that route up.
 
-**Cost.** When a database moves in, routes wait for each node's first heartbeat, and not only for its registration.
+**Cost.** When a database moves in, routes wait for each node's first heartbeat, and not only for its registration. That is left out for nodes that tell no timestamp.
 
 **What stays open, and why.** After a plain `init`, a node that takes any cluster ID, tells no timestamp, and looks empty or has one unsplit range, is let in. So is a node that tells no timestamp
 beside a false floor, for which there is no evidence at all.

@@ -99,7 +99,7 @@ func (r Record) storesFences() bool {
 	return r.Can(protocol.Incarnates) || r.Can(protocol.ReportsAtOnce)
 }
 
-// isHeldToFloor says that a node's ranges have no routes until it has been let in.
+// isHeldToFloor says that no range vouches for a node, since its ranges wait until it is let in.
 func (t *Table) isHeldToFloor(record Record) bool {
 	return t.Origin != nil && t.Origin.Timestamp != 0 && t.isSurelyNew(record)
 }
@@ -236,7 +236,7 @@ func (t *Table) CheckVetted(r *rangemap.Range, reporter rangemap.NodeID) error {
 				"cluster's timestamps: %s", errRefused, r.ID, replica.Node, MoveInRemedy)
 		}
 		mayReport := reporter == replica.Node || reporter == 0
-		isAwaited := mayReport || t.isHeldToFloor(node.Record)
+		isAwaited := mayReport || (t.isHeldToFloor(node.Record) && t.tellsTimestamps(reporter))
 		if !isAwaited || (r.ID == t.UnusedFirstRange && LooksUnused(r)) {
 			continue
 		}
@@ -252,6 +252,13 @@ func (t *Table) CheckVetted(r *rangemap.Range, reporter rangemap.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// tellsTimestamps says that a node is of a kind that tells its highest timestamp, as its peers then
+// do. Waiting for the heartbeat of any other kind would show nothing, and can take 10 s.
+func (t *Table) tellsTimestamps(id rangemap.NodeID) bool {
+	node := t.Nodes[id]
+	return node != nil && (node.Seen.Timestamp != 0 || node.Record.storesFences())
 }
 
 // LooksUnused says that a range is as a database's first range is at its bootstrap.
