@@ -98,8 +98,10 @@ func handler[Request any](
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if caller := trust.CallerFrom(r.Context()); !caller.Is(roles...) {
-			http.Error(w, fmt.Sprintf("%s may not do this: use a certificate with the role %s",
-				caller, roles[0]), http.StatusForbidden)
+			why := fmt.Errorf("%s may not do this: use a certificate with the role %s",
+				caller, roles[0])
+			port.HTTPActionOf(r).Denied(why)
+			http.Error(w, why.Error(), http.StatusForbidden)
 			return
 		}
 		var request Request
