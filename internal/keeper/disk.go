@@ -39,8 +39,29 @@ type state struct {
 	// Rebuild is the highest ballot of a `range recover` in any roll that it has held. The roll of
 	// a later generation may lack that.
 	Rebuild uint64 `json:"rebuild,omitempty"`
+	// Muster is that of the same rebuild. An earlier release drops it, and raises Rebuild alone.
+	Muster protocol.Muster `json:"muster,omitempty"`
+	// IsRemoved says that a leader has refused it for good, and none has taken it in since.
+	IsRemoved bool `json:"removed,omitempty"`
 	// Values are package rollkeeper's.
 	Values rollkeeper.Batch `json:"values,omitempty"`
+}
+
+// noteRebuild takes the muster from a roll, unless the keeper has one that is as late.
+func (s *state) noteRebuild(values rollkeeper.Batch) error {
+	records, err := values.Records()
+	if err != nil {
+		return err
+	}
+	muster, err := registry.MusterIn(records)
+	if muster.Ballot() > s.Muster.Ballot() {
+		s.Muster = muster
+	}
+	if s.Rebuild > s.Muster.Ballot() {
+		s.Muster = protocol.Muster{s.Rebuild} // It is not known who took part.
+	}
+	s.Rebuild = s.Muster.Ballot()
+	return err
 }
 
 // file is the form of stateFile.
@@ -116,7 +137,7 @@ func (d *Disk) load() error {
 		return fmt.Errorf("%s is damaged: start with an empty directory, to join as a new keeper",
 			d.path)
 	}
-	return nil
+	return d.saved.noteRebuild(d.saved.Values)
 }
 
 // Close unlocks the directory.
@@ -158,12 +179,8 @@ func (d *Disk) Get(key string) ([]byte, error) { return d.state().Values[key], n
 
 // Sync writes all the values or none.
 func (d *Disk) Sync(values rollkeeper.Batch) error {
-	var rebuild uint64
-	records, err := values.Records()
-	if err == nil {
-		err = registry.DecodeRecord(records, registry.UnknownBelowKey, &rebuild)
-	}
-	if err != nil {
+	noted := d.state() // Package rollkeeper syncs one batch at a time.
+	if err := noted.noteRebuild(values); err != nil {
 		return err
 	}
 	return d.change(func(next *state) {
@@ -171,6 +188,7 @@ func (d *Disk) Sync(values rollkeeper.Batch) error {
 		maps.Copy(all, next.Values)
 		maps.Copy(all, values)
 		next.Values = all
-		next.Rebuild = max(next.Rebuild, rebuild)
+		next.Rebuild = noted.Rebuild
+		next.Muster = noted.Muster
 	})
 }

@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,6 +40,36 @@ func TestADiskRemembersARebuildThatALaterRollLacks(t *testing.T) {
 	defer d.Close()
 	if s := d.state(); s.Rebuild != 77 || len(s.Values) != 2 || string(s.Values["kr"]) != "{}" {
 		t.Errorf("the disk holds %+v", s)
+	}
+}
+
+// An earlier release stores the ballot alone.
+func TestADiskFindsTheMusterOfItsLastRebuild(t *testing.T) {
+	roll := func(ballot string) rollkeeper.Batch {
+		records, _ := json.Marshal(map[string][]byte{
+			registry.UnknownBelowKey: []byte(ballot),
+			registry.Key(1):          []byte(`{"id":1,"lost":true}`),
+			registry.Key(3):          []byte(`{"id":3}`),
+			registry.Key(80):         []byte(`{"id":80}`),
+		})
+		return rollkeeper.Batch{"kr": records}
+	}
+	for want, old := range map[string]state{
+		"[3 77]":    {Rebuild: 77, Values: roll("77")},
+		"[3 80 99]": {Rebuild: 99, Muster: []uint64{3, 77}, Values: roll("99")},
+		"[99]":      {Rebuild: 99, Values: roll("77")},
+		"[2 3 77]":  {Rebuild: 77, Muster: []uint64{2, 3, 77}, Values: roll("77")},
+	} {
+		dir := t.TempDir()
+		d := mustOpen(t, dir)
+		if err := errors.Join(d.change(func(s *state) { *s = old }), d.Close()); err != nil {
+			t.Fatal(err)
+		}
+		d = mustOpen(t, dir)
+		if got := fmt.Sprint(d.state().Muster); got != want {
+			t.Errorf("the muster is %s, and not %s", got, want)
+		}
+		d.Close()
 	}
 }
 

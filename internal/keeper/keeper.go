@@ -1,12 +1,14 @@
 // Package keeper is `meridian keeper`: a node that holds the roll (package roll) and no data.
 //
 // It serves package rollkeeper, as the reference storage node does, so the leader and a recovery
-// cannot tell the two apart. It registers and sends heartbeats only so that the leader knows where
-// it is, and whether it runs. Like that node, it keeps the roll before it has reached a leader,
-// since there may be none until the roll has been renewed. journal/keepers.md has the options.
+// cannot tell the two apart. It registers and sends heartbeats so that the leader knows where it
+// is, whether it runs, and what it knows of a rebuild. Like that node, it keeps the roll before it
+// has reached a leader, since there may be none until the roll has been renewed. journal/keepers.md
+// has the options.
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +33,7 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/version"
 	"github.com/ledgerline/meridian/nodekit/coord"
+	"github.com/ledgerline/meridian/nodekit/model"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 	"github.com/ledgerline/meridian/nodekit/uplink"
 )
@@ -47,6 +51,8 @@ type Config struct {
 	Addr         string
 	Coordinators []string
 	Labels       map[string]string
+	// Ailments goes into each heartbeat, and must not wait.
+	Ailments func() protocol.Ailments
 }
 
 type server struct {
@@ -93,6 +99,9 @@ func Run(ctx context.Context, config Config) error {
 	serving.Go(s.Port.Serve)
 
 	err := s.client.Retry(ctx, cluster, func(c *coord.Leader) error { return s.follow(ctx, c) })
+	if errors.Is(err, coord.ErrRemoved) {
+		return errors.Join(err, s.noteRemoved(true))
+	}
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -111,6 +120,12 @@ func (s *server) follow(ctx context.Context, c *coord.Leader) error {
 		return fmt.Errorf("%s leads a group that has been replaced by generation %d: stop its "+
 			"members", c.Addr, self.Fence.Generation)
 	}
+	// A generation that refuses this keeper may serve without a roll, which a recovery must learn.
+	if !c.IsOfAnotherFounding() {
+		if err := s.raiseFence(c.Fence); err != nil {
+			return err
+		}
+	}
 	if err := checkKnowsRebuild(ctx, c, self); err != nil {
 		return err
 	}
@@ -121,6 +136,9 @@ func (s *server) follow(ctx context.Context, c *coord.Leader) error {
 		Claim: pdext.Claim{Incarnation: incarnation.Incarnation{Run: s.run}},
 	}
 	if _, err := coord.Call(ctx, c.PD.PutStore, registration.Encode(c.Header())); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.noteRemoved(false), s.raiseFence(c.Fence)); err != nil {
 		return err
 	}
 	s.announce.Do(func() { slog.Info("keeper is up", "node", self.Node, "addr", s.Addr) })
@@ -152,9 +170,22 @@ func (s *server) change(edit func(*state)) error {
 	return nil
 }
 
-// checkKnowsRebuild keeps the keeper silent if a recovery has forgotten a `range recover` that it
-// knows of. Every range waits for a keeper that the recovery did not hear, and a heartbeat would
-// let the nodes that were given up serve their old data.
+func (s *server) raiseFence(fence model.Fence) error {
+	if !s.Disk.state().Fence.Before(fence) {
+		return nil
+	}
+	return s.change(func(next *state) { next.Fence = fence })
+}
+
+func (s *server) noteRemoved(isRemoved bool) error {
+	if s.Disk.state().IsRemoved == isRemoved {
+		return nil
+	}
+	return s.change(func(next *state) { next.IsRemoved = isRemoved })
+}
+
+// checkKnowsRebuild keeps the keeper away from a generation that has forgotten a `range recover`
+// which it knows of, and that hears no witnesses. Any other gets its muster in each heartbeat.
 func checkKnowsRebuild(ctx context.Context, c *coord.Leader, self state) error {
 	isForgotten, err := pdext.HasForgottenRebuild(ctx, c, self.Node, self.Rebuild)
 	if isForgotten {
@@ -166,14 +197,13 @@ func checkKnowsRebuild(ctx context.Context, c *coord.Leader, self state) error {
 }
 
 func (s *server) heartbeat(ctx context.Context, c *coord.Leader, id uint64) error {
-	if s.Disk.state().Fence.Before(c.Fence) {
-		if err := s.change(func(next *state) { next.Fence = c.Fence }); err != nil {
-			return err
-		}
-	}
+	lists := &protocol.Serving{Muster: slices.Clone(s.Disk.state().Muster)}
 	figures := protocol.Figures{
 		Stats: &pdpb.StoreStats{StoreId: id},
-		Node:  protocol.Node{HighestTimestamp: protocol.NoTimestamp, HighestID: id},
+		Node: protocol.Node{
+			HighestTimestamp: protocol.NoTimestamp, HighestID: id, Ailments: s.Ailments(),
+		},
+		Serving: lists, ServingDigest: lists.Digest(),
 	}
 	request := &pdpb.StoreHeartbeatRequest{
 		Header: c.FencedHeader(c.Fence), Stats: figures.EncodeStats(),
@@ -214,7 +244,7 @@ func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
 	self := s.Disk.state()
 	found := pdext.RecoveryInfo{
 		Cluster: self.Cluster, Node: self.Node, ID: self.Node, Fence: self.Fence, Kept: kept,
-		Revoked: s.Identity.Revoked(),
+		Revoked: s.Identity.Revoked(), Muster: self.Muster, IsRemoved: self.IsRemoved,
 	}
 	if leader, err := s.client.FindLeader(r.Context()); err == nil &&
 		leader.Cluster == self.Cluster {

@@ -9,8 +9,16 @@ import (
 func TestEachSafeguardOfKeepersIsMissedWhenRemoved(t *testing.T) {
 	const registry = "internal/placement/registry"
 	for _, m := range []struct{ dir, test, file, old, new, says string }{
-		{"internal/keeper", "TestADiskRemembers", "disk.go", "max(next.Rebuild, rebuild)",
-			"rebuild", "the disk holds"},
+		{"internal/keeper", "TestADiskRemembers", "disk.go", "noted := d.state()",
+			"noted := state{}", "the disk holds"},
+		{"internal/keeper", "TestADiskFinds", "disk.go", "s.Rebuild > s.Muster.Ballot()", "false",
+			"and not [99]"},
+		{registry, "TestAKeeperIsAccounted", "witness.go", "t.letsInExcluded(muster) {",
+			"muster.Excludes(0) && false {", "gave node 2 up"},
+		{registry, "TestAKeeperIsAccounted", "witness.go", " && !record.Can(protocol.KeepsRoll)",
+			"", "tells nothing"},
+		{"internal/recovery", "TestARollThatAGroupMay", "roll.go", "n.IsRemoved &&", "false &&",
+			"a removed keeper"},
 		{"internal/keeper", "TestADirectoryThat", "disk.go",
 			"crc32.ChecksumIEEE(f.State) != f.Checksum", "false", "is damaged"},
 		{registry, "TestAKeeperIsNever", "admit.go", "record.Keeper != j.IsKeeper()", "false",

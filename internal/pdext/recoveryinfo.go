@@ -31,8 +31,10 @@ type RecoveryInfo struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Banned are the nodes that `meridian range recover` has told it to give up.
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
-	// Muster is that of the last such command in which it took part.
+	// Muster is that of the last such command in which it took part, or of which a roll told it.
 	Muster protocol.Muster `json:"roll,omitempty"`
+	// IsRemoved says that a leader has told it of its removal.
+	IsRemoved bool `json:"removed,omitempty"`
 	// Issued is above every timestamp on its disk that the oracle has really issued, or is zero if
 	// the node cannot tell. It is below Timestamp if a false leader has planted a write.
 	Issued uint64 `json:"issued,string,omitempty"`

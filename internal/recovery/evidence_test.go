@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -27,6 +28,27 @@ func TestARollThatALaterGenerationHasAbandonedBoundsNothing(t *testing.T) {
 		if err != nil || (p.Timestamp.Millis() > written) != isBelieved {
 			t.Errorf("on the word of %d certificates, the floor is %d ms from a write (%v)",
 				witnesses, p.Timestamp.Millis()-written, err)
+		}
+	}
+}
+
+func TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		backup    leadership.State
+		isRemoved bool
+		isAsked   bool
+	}{
+		"nothing amiss":    {backup, false, false},
+		"a removed keeper": {backup, true, true},
+	} {
+		k := newKeepers(t)
+		k.OffByMillis = 0
+		k.MembersLost = nil
+		k.Nodes["2"].IsRemoved = c.isRemoved
+		_, err := k.Restoration(c.backup, members, now)
+		missing, _ := errors.AsType[*MissingFactsError](err)
+		if (missing != nil && missing.NeedsTime && len(missing.MembersLost) == 4) != c.isAsked {
+			t.Errorf("with %s, the restore ends with: %v", name, err)
 		}
 	}
 }

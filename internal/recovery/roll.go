@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/placement/rollpush"
 	"github.com/ledgerline/meridian/internal/port"
@@ -193,6 +194,8 @@ type rollCall struct {
 	// needsNames says that the silent keepers could be the only ones that have a later roll: the
 	// others may have old disks, or a removal or an earlier recovery may have excused them.
 	needsNames bool
+	// mayBeBypassed says that a group may have served which this roll does not bind.
+	mayBeBypassed bool
 	// unbelieved says, for each keeper that has answered in vain, why that was and what to do.
 	unbelieved map[uint64]string
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
@@ -205,9 +208,9 @@ type rollCall struct {
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
 
-// missesNoRoll says that no later roll was settled. Naming a keeper cannot make that true, since it
-// says nothing of what is on that keeper's disk.
-func (c rollCall) missesNoRoll() bool { return c.IsConclusive && !c.needsNames }
+// missesNoRoll says that no later roll was settled, and that no group went on without one. Naming a
+// keeper cannot make that true, since it says nothing of what is on that keeper's disk.
+func (c rollCall) missesNoRoll() bool { return c.IsConclusive && !c.needsNames && !c.mayBeBypassed }
 
 // mayBoundTime says that the horizon bounds time, unless a keeper that has answered lacks a roll
 // that the silent ones have.
@@ -317,7 +320,20 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && isAnyKept
 	c.IsConclusive = c.IsConclusive && !s.isAbandoned(c.newest, source)
+	c.mayBeBypassed = s.mayBeBypassed(*state, counted)
 	return c, nil
+}
+
+// mayBeBypassed says whether a group may have gone on out of the keepers' sight. A keeper may know
+// of its removal although the newest roll does not, so the group has done without that roll since.
+func (s Survey) mayBeBypassed(rolled leadership.State, keepers []uint64) bool {
+	for addr, n := range s.Nodes {
+		isKeeper := s.isNodeOf(rolled, addr) && slices.Contains(keepers, n.Node)
+		if isKeeper && n.IsRemoved && !registry.IsGivenUp(rolled.Records, rangemap.NodeID(n.Node)) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteLostDecisions tells the operator if a later roll shows that the plan does lose something.

@@ -58,7 +58,8 @@ func (t *Table) BannedRecords(*rangemap.Map) (changed []Record, _ error) {
 
 // findAccusers returns, for each node that some other has banned or left off its muster, one of
 // those others. A muster is held against the nodes that have records, and against the joiners. It
-// reads one node's word for each certificate, which bounds the work that a thief can cause.
+// reads the word of one storage node and one keeper for each certificate, which bounds the work
+// that a thief can cause. A keeper tells no bans, so it cannot speak for a storage node.
 func (t *Table) findAccusers(
 	revoked revocations, joiners ...rangemap.NodeID,
 ) map[rangemap.NodeID]rangemap.NodeID {
@@ -66,7 +67,11 @@ func (t *Table) findAccusers(
 		return nil
 	}
 	accusers := map[rangemap.NodeID]rangemap.NodeID{}
-	hasSpoken := map[string]bool{}
+	type voice struct {
+		holder   string
+		isKeeper bool
+	}
+	hasSpoken := map[voice]bool{}
 	suspects := slices.AppendSeq(joiners, maps.Keys(t.Nodes))
 	loggedBallot := sync.OnceValue(func() uint64 {
 		below, _ := t.UnknownBelow() // It is 0 if it cannot be read, and every muster then counts.
@@ -74,12 +79,13 @@ func (t *Table) findAccusers(
 	})
 	for id, node := range t.Nodes {
 		holder := node.Record.Holder
+		speaker := voice{holder, node.Record.Keeper}
 		bans, muster := node.testimony()
-		if len(bans)+len(muster) == 0 || hasSpoken[holder] || node.Record.Gone() ||
+		if len(bans)+len(muster) == 0 || hasSpoken[speaker] || node.Record.Gone() ||
 			revoked.covers(holder) {
 			continue
 		}
-		hasSpoken[holder] = holder != ""
+		hasSpoken[speaker] = holder != ""
 		for _, banned := range bans[:min(len(bans), MaxNodes)] {
 			accusers[rangemap.NodeID(banned)] = id
 		}

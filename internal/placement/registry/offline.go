@@ -90,6 +90,24 @@ func WithNodesGivenUp(records map[string][]byte, ids []rangemap.NodeID) map[stri
 	return changed
 }
 
+// MusterIn returns the muster of the last rebuild that a roll's records know of, or nil. The later
+// the roll, the more nodes it leaves out that did take part, and have been removed since.
+func MusterIn(records map[string][]byte) (muster protocol.Muster, _ error) {
+	var ballot uint64
+	if err := DecodeRecord(records, UnknownBelowKey, &ballot); err != nil || ballot == 0 {
+		return nil, err
+	}
+	for key := range records {
+		var record Record
+		if strings.HasPrefix(key, KeyPrefix) && DecodeRecord(records, key, &record) == nil &&
+			!record.GoneForGood() && uint64(record.ID) < ballot {
+			muster = append(muster, uint64(record.ID))
+		}
+	}
+	slices.Sort(muster)
+	return append(muster, ballot), nil
+}
+
 // WithMuster returns a copy of the records in which a node's record has its muster, so that the
 // nodes which that rebuild gave up are shut out before any heartbeat. It returns false unless the
 // node has a record under that holder, and is not gone, since otherwise no revocation would undo a
@@ -122,8 +140,7 @@ func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, muster 
 		if !strings.HasPrefix(key, KeyPrefix) || DecodeRecord(records, key, &record) != nil {
 			continue
 		}
-		isLetIn := !record.GoneForGood() && record.BannedBy == 0
-		if muster.Excludes(record.ID) && isLetIn && !record.Keeper {
+		if record.isLetInDespite(muster) {
 			record.BannedBy = accuser
 			records[key], _ = json.Marshal(record) // A record always encodes.
 		}

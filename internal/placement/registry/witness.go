@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // maxForgottenBans bounds what a thief can add to each of its nodes' records.
@@ -30,15 +31,16 @@ func (t *Table) AccountedIn(r Record) uint64 {
 	return r.AccountedIn(t.Generation)
 }
 
-// SettledRecords clears BansPending of each node whose bans have all taken effect in the log. One
-// that has banned a node which is still let in stays unaccounted for, also under later leaders.
+// SettledRecords clears BansPending of each node whose word has taken effect in the log. One that
+// has banned a node which is still let in stays unaccounted for, also under later leaders. So does
+// one that knows of a rebuild without such a node, and a keeper of the roll that tells nothing.
 //
 // A ban of a node that has no record is logged with the accuser, so that it meets that node if it
 // ever registers. Records for such nodes would let a thief use up MaxNodes.
 func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
 	isLetIn := func(id uint64) bool {
 		banned := t.Nodes[rangemap.NodeID(id)]
-		return banned != nil && !banned.Record.GoneForGood() && banned.Record.BannedBy == 0
+		return banned != nil && banned.Record.isLetIn()
 	}
 	hasRecord := func(id uint64) bool { return t.Nodes[rangemap.NodeID(id)] != nil }
 	for _, node := range t.Nodes {
@@ -46,11 +48,13 @@ func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
 		if !record.BansPending {
 			continue
 		}
-		if node.Lists == nil && !node.KeepsNoLists {
+		knowsNoRebuild := node.KeepsNoLists && !record.Can(protocol.KeepsRoll)
+		if node.Lists == nil && !knowsNoRebuild {
 			continue
 		}
-		bans, _ := node.testimony()
-		if len(bans) > len(t.Nodes)+maxForgottenBans || slices.ContainsFunc(bans, isLetIn) {
+		bans, muster := node.testimony()
+		if len(bans) > len(t.Nodes)+maxForgottenBans || slices.ContainsFunc(bans, isLetIn) ||
+			t.letsInExcluded(muster) {
 			continue
 		}
 		forgotten := slices.DeleteFunc(slices.Clone(bans), hasRecord)
@@ -61,6 +65,27 @@ func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
 		}
 	}
 	return changed, nil
+}
+
+// letsInExcluded says whether the log lacks a muster's rebuild, and lets in a node that it gave up.
+func (t *Table) letsInExcluded(muster protocol.Muster) bool {
+	logged, _ := t.UnknownBelow() // It is 0 if it cannot be read, and every muster then counts.
+	if muster.Ballot() <= uint64(logged) {
+		return false
+	}
+	for _, node := range t.Nodes {
+		if node.Record.isLetInDespite(muster) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r Record) isLetIn() bool { return !r.GoneForGood() && r.BannedBy == 0 }
+
+// isLetInDespite is false of a keeper, which has no range to serve.
+func (r Record) isLetInDespite(muster protocol.Muster) bool {
+	return muster.Excludes(r.ID) && r.isLetIn() && !r.Keeper
 }
 
 // accusedWaiters lists the nodes that wait for a witness, although another node has told of a

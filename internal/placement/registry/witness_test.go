@@ -39,6 +39,33 @@ func TestAWitnessIsAccountedForOnlyOnceItsBansHaveTakenEffect(t *testing.T) {
 	expect("once that node is given up", 2)
 }
 
+// Node 1 is a keeper, and so bans nobody. Node 2 was heard first.
+func TestAKeeperIsAccountedForOnlyByWhatItTells(t *testing.T) {
+	without2 := &protocol.Serving{Muster: protocol.Muster{1, 9}}
+	for _, c := range []struct {
+		says, logged string
+		lists        *protocol.Serving
+		isSettled    bool
+	}{
+		{"knows of no rebuild", "0", &protocol.Serving{}, true},
+		{"knows of the logged one", "9", without2, true},
+		{"knows of one that kept node 2", "8", &protocol.Serving{Muster: []uint64{2, 9}}, true},
+		{"knows of one that gave node 2 up", "8", without2, false},
+		{"tells nothing", "8", nil, false},
+	} {
+		l := accusing(rebuiltLog{ballot: c.logged}, 1)
+		keeper := l.Nodes[1]
+		keeper.Record.Keeper = true
+		keeper.Record.Declared = declare(protocol.KeepsRoll | protocol.HoldsNoData)
+		keeper.Record.BansPending = true
+		keeper.Lists = c.lists
+		keeper.KeepsNoLists = c.lists == nil
+		if changed, _ := l.SettledRecords(nil); (len(changed) == 1) != c.isSettled {
+			t.Errorf("of a keeper that %s, the settled records are %v", c.says, changed)
+		}
+	}
+}
+
 func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *testing.T) {
 	record := Record{DisplacedIn: 2}
 	record.Lost = true

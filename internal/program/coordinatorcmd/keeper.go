@@ -60,6 +60,7 @@ func (c *keeperCmd) Run(ctx context.Context, m *machine.Machine) error {
 	config.Identity.ServeAt(func() string { return config.Addr })
 	cluster := func() uint64 { return config.Disk.Owner().Cluster }
 	revoked := revocation.Open(m, config.Identity, c.Data, c.SeedsAt(c.Addr), cluster)
+	config.Ailments = program.WatchAilments(ctx, config.Identity)
 	config.Mux = metrics.NewMux(config.Identity)
 	revoked.HandleEndorsements(config.Mux)
 	revoked.FollowMembers(ctx)
