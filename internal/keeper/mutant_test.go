@@ -12,7 +12,7 @@ func TestEachSafeguardOfKeepersIsMissedWhenRemoved(t *testing.T) {
 		{"internal/keeper", "TestADiskRemembers", "disk.go", "noted := d.state()",
 			"noted := state{}", "the disk holds"},
 		{"internal/keeper", "TestADiskFinds", "disk.go", "s.Rebuild > s.Muster.Ballot()", "false",
-			"and not [99]"},
+			"and not .99"},
 		{registry, "TestAKeeperIsAccounted", "witness.go", "t.letsInExcluded(muster) {",
 			"muster.Excludes(0) && false {", "gave node 2 up"},
 		{registry, "TestAKeeperIsAccounted", "witness.go", " && !record.Can(protocol.KeepsRoll)",
