@@ -15,6 +15,8 @@ type peerTable struct {
 	list   string
 
 	all []*peer
+	// founding is this member's own.
+	founding foundingMemo
 }
 
 // silence is how long this process has been listening without hearing the peer.
