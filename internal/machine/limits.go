@@ -7,10 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MemoryBytes is the memory of this machine, or the limit of this process's control group if that
-// is less. Such a limit may come from a container, or from systemd's MemoryMax.
+// MemoryBytes is the least of this machine's memory, the limit of this process's control group, and
+// its limit on data (RLIMIT_DATA). A container or systemd's MemoryMax sets the second.
 func MemoryBytes() uint64 {
-	bytes := uint64(math.MaxUint64)
+	data := unix.Rlimit{Cur: math.MaxUint64}
+	_ = unix.Getrlimit(unix.RLIMIT_DATA, &data) // If it fails, there is no such limit.
+	bytes := data.Cur
 	for _, read := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if limit, err := read(); err == nil {
 			bytes = min(bytes, limit)

@@ -2,11 +2,14 @@ package port
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 // concurrencyLimits says how many calls of a method one identity may run at once. Its further calls
@@ -39,16 +42,16 @@ func AcquireScanSlot(ctx context.Context) (done func(), err error) {
 	return acquireMethodSlot(ctx, "/pdpb.PD/ScanRegions")
 }
 
-// AcquireSlot waits until the identity behind a gRPC call is doing some kind of work fewer than
-// limit times. The caller must then call done. It fails if the call or its connection has ended.
+// AcquireSlot waits until the identity behind a call is doing some kind of work fewer than limit
+// times. The caller must then call done. It fails if the call or its connection has ended.
 func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err error) {
-	m := meterFrom(ctx)
-	if m == nil || m.accounted == nil {
+	c := connFrom(ctx)
+	if c == nil {
 		return func() {}, nil
 	}
-	found, known := m.accounted.account.semaphores.Load(work)
+	found, known := c.account.semaphores.Load(work)
 	if !known {
-		found, _ = m.accounted.account.semaphores.LoadOrStore(work, make(chan struct{}, limit))
+		found, _ = c.account.semaphores.LoadOrStore(work, make(chan struct{}, limit))
 	}
 	permits := found.(chan struct{})
 	select {
@@ -59,9 +62,31 @@ func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err 
 	}
 	// grpc-go ends the calls of a closed connection only when its reader next runs. Until then,
 	// their answers would pile up without being charged to anyone.
-	if m.accounted.isReleased() {
+	if c.isReleased() {
 		<-permits
 		return nil, status.Error(codes.Unavailable, "the connection has been closed")
 	}
 	return func() { <-permits }, nil
+}
+
+// LimitConcurrency lets each identity run handler at most limit times at once, which includes the
+// time for which it leaves an answer unread. A further request waits briefly, and is then refused.
+func LimitConcurrency(work string, limit int, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := connFrom(r.Context()); c == nil || c.account.isTrusted() {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		// Callers give up after 3 s or more, and should hear the reason first.
+		ctx, cancel := context.WithTimeout(r.Context(), 2*workgate.RetryAfter)
+		done, err := AcquireSlot(ctx, work, limit)
+		cancel()
+		if err != nil {
+			workgate.RefuseRequest(w, fmt.Errorf("the server is busy with %d %s of this caller: "+
+				"read their answers, and try again", limit, work))
+			return
+		}
+		defer done()
+		handler.ServeHTTP(w, r)
+	})
 }

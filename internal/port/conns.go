@@ -49,9 +49,12 @@ var reserveDivisors = map[trust.Role]int{trust.Store: 8, trust.Relay: 16, trust.
 // fairness). Members are exempt, so that they can always reach each other: a member never loses a
 // connection, and its new ones are always accepted. Other servers and admins have a reserve.
 type connTable struct {
-	// The connections are at most limit in number, and cost at most limitBytes together.
+	// The connections are at most limit in number, and cost at most limitBytes together. With those
+	// that the process has dialled, they are at most sockets in number (descriptors.go).
 	limit      int
 	limitBytes int64
+	sockets    int
+	budget     *budget
 	memory     [memoryKinds]memoryLimit
 	id         *trust.Identity
 	turnstiles turnstiles
@@ -86,6 +89,14 @@ type account struct {
 	heldBytes [memoryKinds]atomic.Int64
 	// semaphores has a semaphore for each of the costly methods.
 	semaphores sync.Map
+	// large is nil until the identity has sent a large request.
+	large atomic.Pointer[largeRequests]
+}
+
+// isTrusted says that no limit on memory applies. Members and admins are trusted with the whole
+// cluster, and a backup or a copy of the routes may be of any size.
+func (a *account) isTrusted() bool {
+	return a.owner.Role == trust.Member || a.owner.Role == trust.Admin
 }
 
 // accountedConn is a TCP connection that gives its place and its memory back when closed.
@@ -116,12 +127,17 @@ type accountedConn struct {
 }
 
 func newConnTable(id *trust.Identity) *connTable {
-	files := machine.MaxOpenFiles()
-	limit := min(maxConns, files-files/8) // The disk and the peers need descriptors too.
+	return newConnTableWithin(id, int(machine.MaxOpenFiles()), memoryBytes())
+}
+
+func newConnTableWithin(id *trust.Identity, files int, memoryBytes int64) *connTable {
+	budget := newBudget(memoryBytes)
 	return &connTable{
-		limit:        int(limit),
-		limitBytes:   int64(machine.MemoryBytes() / 2),
-		memory:       memoryLimitsOf(id.Self().Role),
+		limit:        min(maxConns, files-files/8),
+		limitBytes:   memoryBytes / 2,
+		sockets:      socketsOf(files),
+		budget:       budget,
+		memory:       budget.confine(memoryLimitsOf(id.Self().Role)),
 		id:           id,
 		open:         map[*accountedConn]struct{}{},
 		unidentified: newAccounts(),
@@ -181,7 +197,7 @@ func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 	if s.open == nil {
 		return nil, net.ErrClosed
 	}
-	if len(s.open) >= s.limit || s.identified.bytes+s.unidentified.bytes >= s.limitBytes {
+	if len(s.open) >= s.places() || s.identified.bytes+s.unidentified.bytes >= s.limitBytes {
 		most := s.unidentified.largest()
 		if most == nil {
 			return nil, s.errFull()
@@ -210,8 +226,8 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 	if _, open := s.open[conn]; !open {
 		return net.ErrClosed
 	}
-	for s.identified.total >= s.limit-s.limit/unidentifiedShare ||
-		s.identified.bytes+priceOf(isLight) > s.limitBytes-s.limitBytes/unidentifiedShare {
+	for places := s.places(); s.identified.total >= places-places/unidentifiedShare ||
+		s.identified.bytes+priceOf(isLight) > s.limitBytes-s.limitBytes/unidentifiedShare; {
 		most := s.whoYieldsTo(owner)
 		if most == nil {
 			return s.errHasShare(owner)
@@ -227,22 +243,28 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 	return nil
 }
 
-// whoYieldsTo returns the account that must give a newcomer one of its connections, or nil if the
-// newcomer has its share. The caller holds s.mu.
-func (s *connTable) whoYieldsTo(newcomer trust.Owner) *account {
-	places := min(s.limit, int(s.limitBytes/plainConnBytes))
+// sparedRoles returns those that are within their reserves, even with a newcomer of some role. The
+// caller holds s.mu.
+func (s *connTable) sparedRoles(newcomer trust.Role) []trust.Role {
+	places := min(s.places(), int(s.limitBytes/plainConnBytes))
 	spared := []trust.Role{trust.Member}
-	hasClaim := false
 	for role, divisor := range reserveDivisors {
 		unused := places/divisor - s.identified.byRole[role]
-		if role == newcomer.Role {
+		if role == newcomer {
 			unused--
-			hasClaim = unused >= 0
 		}
 		if unused >= 0 {
 			spared = append(spared, role)
 		}
 	}
+	return spared
+}
+
+// whoYieldsTo returns the account that must give a newcomer one of its connections, or nil if the
+// newcomer has its share. The caller holds s.mu.
+func (s *connTable) whoYieldsTo(newcomer trust.Owner) *account {
+	spared := s.sparedRoles(newcomer.Role)
+	hasClaim := slices.Contains(spared, newcomer.Role)
 	most := s.identified.largest(spared...)
 	if newcomer.Role == trust.Member {
 		return cmp.Or(most, s.identified.largest(trust.Member))
@@ -294,6 +316,7 @@ func (c *accountedConn) Close() error {
 }
 
 func (s *connTable) closeAll() {
+	descriptors.tables.Delete(s)
 	s.mu.Lock()
 	open := s.open
 	s.open = nil

@@ -39,9 +39,15 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
+	release := takeDescriptor()
 	conn, err := d.Machine.Dial(ctx, addr)
-	if err != nil || d.Identity == nil {
-		return conn, err
+	if err != nil {
+		release()
+		return nil, err
+	}
+	conn = &tracked{conn, d.Identity, release}
+	if d.Identity == nil {
+		return conn, nil
 	}
 	config := d.Identity.ClientTLS(d.Expect...)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
@@ -52,7 +58,6 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	case trust.Relay, trust.Store, trust.Admin, trust.Observer:
 		config.NextProtos = []string{"http/1.1", staffHint}
 	}
-	conn = &tracked{conn, d.Identity}
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -79,9 +84,12 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 type tracked struct {
 	net.Conn
 	by *trust.Identity
+	// release gives its descriptor back.
+	release func()
 }
 
 func (t *tracked) Close() error {
+	defer t.release()
 	t.by.Untrack(t)
 	return t.Conn.Close()
 }

@@ -32,9 +32,16 @@
 // gateways in only as fast as it keeps a leader (intake.go), and those that come for their tickets
 // wait at the work gate (applicants.go).
 //
-// Without TLS, memory is bounded only for each connection, and the costly methods not at all.
+// Without TLS, memory is bounded only for each connection and for the process, and the costly
+// methods not at all.
 //
-// See journal/one-port-and-roles.md and journal/sharing-by-identity.md.
+// # Nor can all callers together
+//
+// The process has one budget of memory (budget.go) and one of descriptors (descriptors.go), which
+// follow its own limits. Near the first, large messages wait and new calls are refused as busy. The
+// second gives callers what the disk and the dialled peers leave.
+//
+// See journal/one-port-and-roles.md, journal/sharing-by-identity.md and journal/one-budget.md.
 //
 // # The limits on one identity
 //
@@ -45,7 +52,8 @@
 //   - Connections. A process takes 50,000. It takes fewer if that is over seven eighths of its
 //     limit on open files, or if they would need over half of its memory, at 44 KiB for a gateway's
 //     session and 192 KiB for any other. A new one has 10 s to finish its handshake and name its
-//     protocol, and an idle one is closed after 15 minutes.
+//     protocol, and an idle one is closed after 15 minutes. Callers and dialled peers together
+//     leave a sixteenth of the files free, and 128 more.
 //   - Messages have at most 16 MiB, or 32 MiB between storage nodes and 64 MiB between members. Of
 //     a longer batch, a storage node serves the requests that fit in 15 MiB, refuses up to 4,096
 //     more one by one, and then ends the stream.
@@ -53,6 +61,13 @@
 //     MiB on all of an identity's. Unread answers may take 256 MiB, or 384 MiB at a storage node.
 //     The first 64 KiB of a connection are free, or 2 KiB of a fast lane session's answers. Beyond
 //     a limit, the identity's largest connection is closed.
+//   - All callers' requests may take a sixth of the process's memory, and their answers a quarter,
+//     but at least 64 and 128 MiB. One identity gets at most five eighths of each. From three
+//     quarters on, a gRPC call gets ResourceExhausted unless its connection holds under 64 KiB.
+//   - At a storage node, requests of over 1 MiB are read only while those take under a quarter of
+//     that budget, or an eighth for one identity. A bounded number wait, and the rest are refused.
+//   - Reads of the admin API that need the leader run 8 at once, and scrapes 4. Others wait for
+//     2 s, and then get the status 429. An HTTP caller that stops reading is cut off in a minute.
 //   - Requests count at their unpacked and decoded size. Two of over 32 KiB are unpacked at once,
 //     and each identity has two places in that queue.
 //   - Requests for over 64 timestamps get 64 million a second in the whole cluster, in equal

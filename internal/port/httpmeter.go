@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -47,6 +49,28 @@ func (m *httpMeter) Read(b []byte) (int, error) {
 	m.chargedBytes.Add(cost)
 	m.accounted.charge(requests, cost)
 	return n, err
+}
+
+// Write charges a long answer for as long as the caller leaves it unread. It fails if the caller
+// reads next to nothing for a minute, since the handler may hold a slot, and more than it writes.
+func (m *httpMeter) Write(b []byte) (written int, err error) {
+	isHijacked := http.ConnState(m.state.Load()) == http.StateHijacked
+	if len(b) > freeBytes {
+		m.accounted.charge(answers, int64(len(b)))
+		defer m.accounted.charge(answers, -int64(len(b)))
+	}
+	if isHijacked || m.accounted.account.isTrusted() {
+		return m.Conn.Write(b)
+	}
+	for piece := range slices.Chunk(b, freeBytes) {
+		_ = m.SetWriteDeadline(time.Now().Add(time.Minute)) // The write reports a closed socket.
+		n, err := m.Conn.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // NetConn lets trust.TLSOf see through the wrapper.

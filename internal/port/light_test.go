@@ -16,9 +16,7 @@ import (
 
 // fillTable counts the connections of one identity that a port on a machine of 1 GiB takes.
 func fillTable(isLight bool) (s *connTable, taken int) {
-	s = newConnTable(nil)
-	s.limit = 20_000 - 20_000/8
-	s.limitBytes = 1 << 30 / 2
+	s = newConnTableWithin(nil, 20_000, 1<<30)
 	fleet := trust.Owner{Caller: trust.Caller{Role: trust.Gateway, Name: "fleet"}}
 	for ; ; taken++ {
 		conn := &accountedConn{table: s}

@@ -71,8 +71,12 @@ func (s *meteredServerStream) recvList(l *listMessage) error {
 	}
 	isCompressed := prefix[0] != 0
 	length := int(binary.BigEndian.Uint32(prefix[1:]))
+	done, err := connFrom(s.Context()).awaitShare(s.Context(), int64(length))
+	if err != nil {
+		return err
+	}
+	defer done()
 	var data mem.BufferSlice
-	var err error
 	switch {
 	case length <= maxMessageBytes:
 		data, err = stream.Read(length)

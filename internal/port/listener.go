@@ -70,15 +70,5 @@ func (r *replayed) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-// Write charges a long HTTP answer to its caller for as long as the caller leaves it unread.
-func (r *replayed) Write(b []byte) (int, error) {
-	if len(b) > freeBytes {
-		conn := accountedConnOf(r.Conn)
-		conn.charge(answers, int64(len(b)))
-		defer conn.charge(answers, -int64(len(b)))
-	}
-	return r.Conn.Write(b)
-}
-
 // NetConn lets trust.TLSOf see through the wrapper.
 func (r *replayed) NetConn() net.Conn { return r.Conn }

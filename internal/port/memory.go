@@ -35,7 +35,7 @@ const (
 	memoryKinds
 )
 
-// memoryLimit bounds one kind of memory. Without TLS, only connBytes applies.
+// memoryLimit bounds one kind of memory. Without TLS, identityBytes closes no connection.
 type memoryLimit struct{ connBytes, identityBytes int64 }
 
 func memoryLimitsOf(server trust.Role) [memoryKinds]memoryLimit {
@@ -88,6 +88,18 @@ func ChargeCall(ctx context.Context, requestBytes, answerBytes int) {
 	}
 }
 
+// connKey is the key of the *accountedConn in the context of an HTTP request.
+type connKey struct{}
+
+// connFrom returns the connection of a gRPC call or an HTTP request. It may be nil.
+func connFrom(ctx context.Context) *accountedConn {
+	if m := meterFrom(ctx); m != nil {
+		return m.accounted
+	}
+	c, _ := ctx.Value(connKey{}).(*accountedConn)
+	return c
+}
+
 func accountedConnOf(conn net.Conn) *accountedConn {
 	for {
 		switch c := conn.(type) {
@@ -108,16 +120,14 @@ func (c *accountedConn) charge(k memoryKind, bytes int64) {
 	c.chargeMu.Lock()
 	held, heldByIdentity := c.chargeLocked(k, bytes)
 	c.chargeMu.Unlock()
-	role := c.account.owner.Role
 	switch limit := c.table.memory[k]; {
-	case bytes < 0:
-		// Giving memory back cannot break a limit.
-	case role == trust.Member || role == trust.Admin:
-		// These are trusted with the whole cluster, and a backup or a copy of the routes may be of
-		// any size.
+	case bytes < 0 || c.account.isTrusted():
+		// Neither can break a limit.
 	case held > limit.connBytes:
 		c.closeForMemory(held)
-	case heldByIdentity > limit.identityBytes && role != "":
+	case heldByIdentity > limit.identityBytes && c.account.owner.Role != "":
+		c.table.closeLargest(c.account, k)
+	case heldByIdentity > 0 && c.table.budget.isOverspent(k):
 		c.table.closeLargest(c.account, k)
 	}
 }
@@ -134,6 +144,9 @@ func (c *accountedConn) chargeLocked(k memoryKind, bytes int64) (held, heldByIde
 	}
 	if more := max(held, free) - max(held-bytes, free); more != 0 {
 		heldByIdentity = c.account.heldBytes[k].Add(more)
+		if !c.account.isTrusted() {
+			c.table.budget.add(k, more)
+		}
 	}
 	return held, heldByIdentity
 }
@@ -156,8 +169,9 @@ func (c *accountedConn) isReleased() bool {
 	return c.released
 }
 
-// closeLargest closes connections until the identity is within its limit. It takes the largest
-// first, which spares the modest connections of a certificate that is shared with a greedy caller.
+// closeLargest closes connections until the identity is within its limit, and the process within
+// its budget. It takes the largest first, which spares the modest connections of a certificate that
+// is shared with a greedy caller.
 func (s *connTable) closeLargest(a *account, k memoryKind) {
 	for {
 		largest, held := s.forgetLargest(a, k)
@@ -168,18 +182,21 @@ func (s *connTable) closeLargest(a *account, k memoryKind) {
 	}
 }
 
-// forgetLargest returns nil if the identity is within its limit. It chooses a connection and gives
-// back its memory in one step. Otherwise several charges that arrive together would all choose the
-// same connection, and only one of them would be paid for.
+// forgetLargest returns nil if both are within their limits. It chooses a connection and gives back
+// its memory in one step. Otherwise several charges that arrive together would all choose the same
+// connection, and only one of them would be paid for.
 func (s *connTable) forgetLargest(
 	a *account, k memoryKind,
 ) (largest *accountedConn, heldByIdentity int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	heldByIdentity = a.heldBytes[k].Load()
-	if s.open == nil || heldByIdentity <= s.memory[k].identityBytes {
+	if a.owner.Role == "" || a.heldBytes[k].Load() <= s.memory[k].identityBytes {
+		a = s.whoOverspends(k)
+	}
+	if s.open == nil || a == nil {
 		return nil, 0
 	}
+	heldByIdentity = a.heldBytes[k].Load()
 	for place := a.conns.Front(); place != nil; place = place.Next() {
 		conn := place.Value.(*accountedConn)
 		if largest == nil || conn.heldBytes[k].Load() > largest.heldBytes[k].Load() {
@@ -190,6 +207,22 @@ func (s *connTable) forgetLargest(
 		s.forget(largest)
 	}
 	return largest, heldByIdentity
+}
+
+// whoOverspends returns the identity that holds the most, or nil if the process is within its
+// budget. The caller holds s.mu.
+func (s *connTable) whoOverspends(k memoryKind) (most *account) {
+	if !s.budget.isOverspent(k) {
+		return nil
+	}
+	var mostBytes int64
+	for _, a := range s.identified.byOwner {
+		if held := a.heldBytes[k].Load(); held > mostBytes && !a.isTrusted() {
+			most = a
+			mostBytes = held
+		}
+	}
+	return most
 }
 
 func (c *accountedConn) closeForMemory(bytes int64) {

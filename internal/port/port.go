@@ -69,10 +69,12 @@ func Listen(addr string, id *trust.Identity) (*Port, error) {
 		return nil, fmt.Errorf(
 			"cannot listen on %s (%w): give a free port at an address of this machine", addr, err)
 	}
+	conns := newConnTable(id)
+	descriptors.tables.Store(conns, nil)
 	return &Port{
 		tcp:           tcp,
 		tls:           pacedTLS(id.ServerTLS()),
-		conns:         newConnTable(id),
+		conns:         conns,
 		handshakes:    newPermits(maxHandshakes()),
 		routes:        map[string]*listener{},
 		rejectionLogs: rate.Sometimes{First: 10, Interval: time.Second},

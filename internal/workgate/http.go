@@ -9,8 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// AdmitRequest is Admit for an HTTP request. If it returns false, it has written the refusal. That
-// avoids the status 503, after which callers would look for another leader.
+// AdmitRequest is Admit for an HTTP request. If it returns false, it has written the refusal.
 func (g *Gate) AdmitRequest(
 	w http.ResponseWriter, r *http.Request, class Class, cost time.Duration,
 ) (isAdmitted bool) {
@@ -20,8 +19,14 @@ func (g *Gate) AdmitRequest(
 	}
 	err := g.Admit(r.Context(), Work{class, owner, cost})
 	if err != nil {
-		w.Header().Set("Retry-After", strconv.Itoa(int(RetryAfter.Seconds())))
-		http.Error(w, err.Error(), http.StatusTooManyRequests)
+		RefuseRequest(w, err)
 	}
 	return err == nil
+}
+
+// RefuseRequest tells an HTTP caller that the server is busy. It avoids the status 503, after which
+// callers would look for another leader.
+func RefuseRequest(w http.ResponseWriter, why error) {
+	w.Header().Set("Retry-After", strconv.Itoa(int(RetryAfter.Seconds())))
+	http.Error(w, why.Error(), http.StatusTooManyRequests)
 }

@@ -24,7 +24,7 @@ func serveAlive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") 
 func (s *Server) status(*http.Request) (any, error) { return s.health.Status(), nil }
 
 func (s *Server) overview(r *http.Request) (any, error) {
-	return s.health.Overview(r.Context()), nil
+	return s.overviews.get(r.Context())
 }
 
 // serveReady is the readiness probe. It succeeds only once the member counts towards a majority,

@@ -36,10 +36,11 @@ type Server struct {
 	placement *placement.Service
 	dialer    port.Dialer
 	// peers reaches the other members.
-	peers   *http.Transport
-	router  *router.Router
-	health  *health.Checker
-	history *dashboard.History
+	peers     *http.Transport
+	router    *router.Router
+	health    *health.Checker
+	history   *dashboard.History
+	overviews *overviews
 	// recoveries counts those that this member is carrying out.
 	recoveries atomic.Int32
 }
@@ -51,6 +52,7 @@ func New(member *member.Member, placement *placement.Service, dialer port.Dialer
 	s.router = router.New(member, placement, s.peers)
 	s.router.Identity = dialer.Identity
 	s.health = health.NewChecker(member, dialer, s.peers, s.keptFromRelays)
+	s.overviews = newOverviews(s.health.Overview)
 	s.history = s.newHistory()
 	return s
 }

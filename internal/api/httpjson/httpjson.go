@@ -5,7 +5,6 @@ package httpjson
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -67,5 +66,5 @@ func WriteJSON(w http.ResponseWriter, status int, value any) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	fmt.Fprintf(w, "%s\n", encoded)
+	_, _ = w.Write(append(encoded, '\n')) // It fails only if the caller has left.
 }

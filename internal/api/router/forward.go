@@ -17,6 +17,14 @@ import (
 // readCost is a guess at the processor time of a read. A sweep of all ranges paces itself besides.
 const readCost = time.Millisecond
 
+// The leader does not limit what a member makes it hold, and the port can charge neither an answer
+// that is being built, nor one that is streamed. So one identity has at most maxReads under way at
+// a member, and that member passes at most maxForwardedReads on to the leader at once.
+const (
+	maxReads          = 8
+	maxForwardedReads = 4 * maxReads
+)
+
 // AtLeader runs handler if this member leads. Otherwise it forwards the request to the leader, on
 // behalf of the caller. A request is forwarded at most once, so it cannot loop between two members
 // that each think that the other leads.
@@ -29,7 +37,7 @@ func (rt *Router) AtLeader(handler http.Handler) http.Handler {
 		for began := time.Now(); time.Since(began) < httpjson.LeaderTimeout &&
 			r.Context().Err() == nil; time.Sleep(httpjson.LeaderPoll) {
 			if _, err := rt.member.Term(); err == nil {
-				handler.ServeHTTP(w, r)
+				serveWithinShare(w, r, handler)
 				return
 			}
 			if status := rt.member.Status(); status.Leader != "" && status.Leader != status.Name {
@@ -37,7 +45,7 @@ func (rt *Router) AtLeader(handler http.Handler) http.Handler {
 					httpjson.WriteError(w, httpjson.ErrLeaderMoved)
 					return
 				}
-				rt.forward(w, r, status.LeaderAddr)
+				serveWithinShare(w, r, rt.forwarderTo(status.LeaderAddr))
 				return
 			}
 		}
@@ -45,16 +53,30 @@ func (rt *Router) AtLeader(handler http.Handler) http.Handler {
 	})
 }
 
+// serveWithinShare limits the reads that have not been forwarded. The first member limits the rest.
+func serveWithinShare(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	if _, _, forwarded := originalCaller(r); !forwarded && !port.IsAction(r) {
+		handler = port.LimitConcurrency("reads", maxReads, handler)
+	}
+	handler.ServeHTTP(w, r)
+}
+
+func (rt *Router) forwarderTo(leader string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { rt.forward(w, r, leader) }
+}
+
 func (rt *Router) forward(w http.ResponseWriter, r *http.Request, leader string) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	// Give up on a read as soon as there is another leader, since the old one may be frozen. An
 	// action must wait for its answer: it may be the very handover that changes the leader.
+	peers := rt.peers
 	if !port.IsAction(r) {
+		peers = rt.peersForReads
 		go WhenLeaderChanges(ctx, rt.member, leader, cancel)
 	}
 	proxy := httputil.ReverseProxy{
-		Transport: rt.peers,
+		Transport: peers,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(&url.URL{Scheme: "http", Host: leader})
 			setOriginalCaller(p.In, p.Out)

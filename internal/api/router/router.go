@@ -33,13 +33,15 @@ type Router struct {
 
 	member    *member.Member
 	placement *placement.Service
-	// peers reaches the other members.
-	peers *http.Transport
+	// peers reaches the other members. Reads have connections of their own, which are bounded.
+	peers, peersForReads *http.Transport
 }
 
 // New returns a router that forwards requests to the leader through peers.
 func New(member *member.Member, placement *placement.Service, peers *http.Transport) *Router {
-	return &Router{member: member, placement: placement, peers: peers}
+	forReads := peers.Clone()
+	forReads.MaxConnsPerHost = maxForwardedReads
+	return &Router{member: member, placement: placement, peers: peers, peersForReads: forReads}
 }
 
 // NewRoute returns the route for a pattern, which callers with one of the roles may use.

@@ -41,7 +41,7 @@ func limitsOf(fs vfs.FS, dir string) diskLimits {
 // apply fits Pebble's options to the node. They follow the data, and not the machine alone, so that
 // hundreds of small nodes can share one machine.
 func (l diskLimits) apply(options *pebble.Options) {
-	// The port leaves an eighth of the descriptors, for the database and the calls to peers.
+	// The port leaves this share of the descriptors free, and the least that Pebble takes besides.
 	options.MaxOpenFiles = int(min(l.openFiles/16, 1<<16))
 	wanted := min(l.dataBytes/cachedShare, l.memoryBytes/8)
 	options.CacheSize = max(options.CacheSize, int64(wanted))

@@ -54,6 +54,10 @@ var unguarded = []mutant.Edit{{
 	Old:  "{connBytes: 4 * maxMessageBytes, identityBytes: 256 << 20}",
 	New:  "{connBytes: 1 << 40, identityBytes: 1 << 40}",
 }, {
+	File: "internal/port/budget.go",
+	Old:  "max(memoryBytes/6, 4*maxMessageBytes)",
+	New:  "1 << 40",
+}, {
 	File: "internal/tso/frontend/share.go",
 	Old:  "modestCount = 64",
 	New:  "modestCount = 1 << 18",

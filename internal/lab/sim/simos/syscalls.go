@@ -113,10 +113,14 @@ func serve(c *call) (int, unix.Errno) {
 }
 
 func getLimit(resource int, into *unix.Rlimit) unix.Errno {
-	if resource != unix.RLIMIT_NOFILE || into == nil {
-		refuse("limits on resources, except to read that on files")
+	switch {
+	case resource == unix.RLIMIT_NOFILE && into != nil:
+		*into = unix.Rlimit{Cur: maxFiles, Max: maxFiles}
+	case resource == unix.RLIMIT_DATA && into != nil:
+		*into = unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}
+	default:
+		refuse("limits on resources, except to read those on files and data")
 	}
-	*into = unix.Rlimit{Cur: maxFiles, Max: maxFiles}
 	return 0
 }
 

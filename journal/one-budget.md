@@ -1,0 +1,53 @@
+# One budget for a process
+
+**The problem.** Every limit on memory was for a connection or an identity, and none followed the process's own. Forty honest gateways got
+storage nodes of 2 GiB killed ([large-writes-fill-node-memory](bugs/large-writes-fill-node-memory.md)). The limit on connections ignored
+what else the process had open ([full-port-ends-storage-node](bugs/full-port-ends-storage-node.md)).
+
+**The choice.** The port sums what its untrusted callers hold, against a sixth of the process's memory for requests, and a quarter for
+answers. Large requests wait before they are read, and large answers before they are built. From three quarters on, new calls are refused.
+At the limit, the identity that holds the most loses a connection. Callers get the descriptors that the disk and the dialled peers leave.
+
+The fractions are chosen, not measured. The options below were argued, and only the chosen ones were built.
+
+## Large requests
+
+| option | why not, or why |
+|---|---|
+| Only close connections at the limit | HTTP/2 interleaves messages, so none has arrived when the connection closes, and all are sent again. It stays as the last resort. |
+| Refuse when the headers arrive | The length is not known yet, so small commits would be refused with the values. A released gateway answers any refusal by sending the value to the next replica. |
+| Stop reading the connection | The admitted messages on it could not finish. |
+| Hold back a stream's `WINDOW_UPDATE` in the meter | It means rewriting frames that grpc-go has written. |
+| Wait in a `stats.Handler` | Its `Begin` comes before the read, but has no way to name or end the stream. It also costs every call some allocations. |
+| **Wrap each method's handler** | The handler runs before the read, and the meter knows the length. The stream's window holds the sender back, and gateways of 0.3.0 already allow a large call minutes. |
+
+The generator of `kvproto` does not export a service's description, so `kvapi` names it with `go:linkname`. The other way was a list of
+about forty methods, kept by hand.
+
+A waiting request holds a window of 1 MiB. Checking the memory in use when it arrives does not bound that: thousands pass the check while
+each has sent 16 KiB. So places to wait in are counted.
+
+## Answers to HTTP
+
+The first idea was for a follower to read a forwarded answer whole, so that the port charges it. But PD's list of regions is streamed, and
+can have millions. Instead an identity has 8 reads under way at a member, read or not, and a follower passes on 32 at once.
+
+## Descriptors
+
+| option | why not, or why |
+|---|---|
+| A larger fixed reserve | Peers number from 2 to thousands. |
+| Count `/proc/self/fd` now and then | A node that restarts dials all its peers between two counts. |
+| Keep sockets below some descriptor number | A dialled socket above it stays there, so the reserve wears away. |
+| **Count in `Dialer`, and close a caller first** | It is exact at the moment that matters. |
+
+## What it costs
+
+- A gateway that freezes amid a large request keeps its share until gRPC's keep-alive closes it, after 80 s. That share is at most half of
+  the process's, but it can hold up the large writes of gateways with the same certificate.
+- A process of under 2.4 GiB allows an identity less than the 256 and 384 MiB of before.
+- Under 2,048 files, a port has fewer places than before, and under any limit it loses one for each dialled peer beyond the slack.
+
+## What is still outside
+
+Members and admins are not counted. Nor are socket and TLS buffers, beyond a connection's price. The agent has no port.
