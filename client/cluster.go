@@ -17,15 +17,24 @@ import (
 
 const clusterHeader = "Meridian-Cluster"
 
-// surveySeed casts a seed's vote. A frontend answers HEAD by itself, even while there is no leader.
+// surveySeed casts a seed's vote.
 func (r *Router) surveySeed(ctx context.Context, addr string) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	briefly, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	if answer, err := r.call(ctx, http.MethodHead, addr, "/route/v1"); err == nil {
-		answer.Body.Close()
-		_ = r.checkCluster(ctx, addr, answer) // A lookup gets the same error.
+	if cluster, unproven := r.askSeed(briefly, addr); cluster != 0 {
+		_ = r.cluster.Vote(ctx, addr, cluster, unproven, r.askSeed) // A lookup gets the same error.
 	}
-	r.cluster.Failed(addr) // This takes no vote back, and a later lookup can still cast one.
+}
+
+// askSeed is a fastlane.AskSeed. A frontend answers HEAD by itself, even while there is no leader.
+func (r *Router) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
+	answer, err := r.call(ctx, http.MethodHead, addr, "/route/v1")
+	if err != nil {
+		return 0, false
+	}
+	answer.Body.Close()
+	cluster, _ = strconv.ParseUint(answer.Header.Get(clusterHeader), 10, 64)
+	return cluster, fastlane.MustProve(answer.TLS)
 }
 
 // checkCluster returns an error if an answer is from another cluster than the Router's own. It may
@@ -43,7 +52,7 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 		// Without a choice, the list is from a seed of an earlier build, which may never vote.
 		r.cluster.Adopt(cluster)
 	}
-	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS))
+	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), r.askSeed)
 	if err == nil {
 		err = r.cluster.Check(cluster)
 	}

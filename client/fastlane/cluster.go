@@ -4,12 +4,17 @@ package fastlane
 // seeds. Addresses are reused, so another cluster may answer at one of them, and its timestamps and
 // routes must never be used. Believing the first answer would leave that to a race.
 //
-// So the seeds vote. A cluster is chosen once it answers at most of them. Seeds may also be down,
-// so a cluster is chosen too if no seed contradicts it, and the others have failed or stayed silent
-// for a while. The choice is final: by the time that the seeds say otherwise, they may all have
-// been given away.
+// So the seeds vote, and a cluster is chosen once it answers at most of them. The choice is final:
+// by the time that the seeds say otherwise, they may all have been given away.
+//
+// Most seeds may also be gone for good, as after `meridian recover`. But a caller's own failures do
+// not show that: its datagrams may be blocked, it may have tried the wrong address of a name, or it
+// may have tried before the seed was up. So they count for nothing. If a second has passed without
+// a choice, each seed that has not voted is asked anew, over TCP. Only if none of them then names
+// another cluster is one with fewer votes chosen. See journal/choosing-a-cluster.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,36 +26,39 @@ import (
 	"time"
 )
 
-// silentSeedWait is how long after the first answer a silent seed can delay the choice.
+// silentSeedWait is how long the seeds have to vote unasked. Those that are then asked have twice
+// as long, which allows for a lost SYN, or for a TLS handshake at a round trip of 0.5 s.
 const silentSeedWait = time.Second
+
+// AskSeed connects to addr, and returns the cluster of the process there, or zero if that names
+// none before ctx ends. Unproven is MustProve of that connection.
+type AskSeed = func(ctx context.Context, addr string) (cluster uint64, unproven bool)
 
 // ClusterChoice decides which cluster is a caller's own. It is safe for concurrent use.
 type ClusterChoice struct {
 	chosen atomic.Uint64
+	// made is closed once chosen is set.
+	made chan struct{}
 
 	mu sync.Mutex
-	// seeds has the latest news of each seed.
-	seeds map[string]seedNews
-	// overdue is set silentSeedWait after the first answer.
-	overdue     bool
-	firstAnswer sync.Once
-	// changed is closed and replaced whenever there is news.
-	changed chan struct{}
+	// seeds has the latest vote of each seed.
+	seeds map[string]vote
+	// canvassed is closed at the end of the canvass that is under way. It is nil if none is.
+	canvassed chan struct{}
 }
 
-type seedNews struct {
+type vote struct {
 	// cluster is zero until the seed has named one. It is kept if the seed fails later.
 	cluster uint64
-	failed  bool
 	// unproven is set for a relay under TLS, which is not believed against a member.
 	unproven bool
 }
 
 // NewClusterChoice returns a choice that has not been made yet.
 func NewClusterChoice(seeds []string) *ClusterChoice {
-	c := &ClusterChoice{seeds: map[string]seedNews{}, changed: make(chan struct{})}
+	c := &ClusterChoice{seeds: map[string]vote{}, made: make(chan struct{})}
 	for _, addr := range seeds {
-		c.seeds[addr] = seedNews{}
+		c.seeds[addr] = vote{}
 	}
 	return c
 }
@@ -70,78 +78,126 @@ func (c *ClusterChoice) Check(cluster uint64) error {
 // Adopt chooses a cluster without the seeds' vote, unless the choice has been made.
 func (c *ClusterChoice) Adopt(cluster uint64) {
 	if c.chosen.CompareAndSwap(0, cluster) {
-		c.stopWaiting()
+		close(c.made)
 	}
-}
-
-// Failed notes that an attempt to ask the process at addr has brought no cluster's ID.
-func (c *ClusterChoice) Failed(addr string) {
-	c.update(addr, func(news *seedNews) { news.failed = true })
 }
 
 // Vote notes the cluster of the process at addr, and waits for the choice. It returns an error if
-// the seeds disagree, or if the context ends first. Unproven is MustProve of that connection.
+// the seeds disagree, or if the context ends first. Unproven is MustProve of that connection. If
+// too few seeds vote, it asks the others, and then takes up to 3 s.
 func (c *ClusterChoice) Vote(
-	ctx context.Context, addr string, cluster uint64, unproven bool,
+	ctx context.Context, addr string, cluster uint64, unproven bool, ask AskSeed,
 ) error {
-	c.update(addr, func(news *seedNews) {
-		*news = seedNews{cluster: cluster, unproven: unproven}
-		c.firstAnswer.Do(func() { time.AfterFunc(silentSeedWait, c.stopWaiting) })
-	})
-	for c.Chosen() == 0 {
-		c.mu.Lock()
-		changed := c.changed
-		err := c.disagreement()
-		if _, isSeed := c.seeds[addr]; !isSeed {
-			err = errors.New("none of the given addresses has named a cluster yet")
-		}
-		c.mu.Unlock()
+	if c.Chosen() != 0 {
+		return nil
+	}
+	if !c.note(addr, vote{cluster, unproven}) {
+		return errors.New("none of the given addresses has named a cluster yet")
+	}
+	for {
+		c.joinCanvass(ctx, ask)
 		if c.Chosen() != 0 {
-			break
+			return nil
 		}
-		if err != nil {
+		if err := cmp.Or(c.disagreement(), ctx.Err()); err != nil {
 			return err
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
-	return nil
 }
 
-func (c *ClusterChoice) update(addr string, change func(*seedNews)) {
-	if c.Chosen() != 0 {
+// note counts a vote, and makes the choice if no other vote could change it.
+func (c *ClusterChoice) note(addr string, v vote) (isSeed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, isSeed = c.seeds[addr]
+	if !isSeed || v.cluster == 0 {
+		return isSeed
+	}
+	c.seeds[addr] = v
+	for cluster, count := range c.votes() {
+		if 2*count > len(c.seeds) {
+			c.Adopt(cluster)
+		}
+	}
+	if len(c.unheard()) == 0 {
+		c.adoptUncontested()
+	}
+	return true
+}
+
+// joinCanvass waits for the canvass that is under way, or makes one.
+func (c *ClusterChoice) joinCanvass(ctx context.Context, ask AskSeed) {
+	c.mu.Lock()
+	if canvassed := c.canvassed; canvassed != nil {
+		c.mu.Unlock()
+		c.await(ctx, canvassed)
+		return
+	}
+	c.canvassed = make(chan struct{})
+	c.mu.Unlock()
+
+	c.canvass(ctx, ask)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ctx.Err() == nil { // Seeds that were not given their full time may still have answered.
+		c.adoptUncontested()
+	}
+	close(c.canvassed)
+	c.canvassed = nil
+}
+
+// canvass gives the seeds time to vote, and then asks those that have not.
+func (c *ClusterChoice) canvass(ctx context.Context, ask AskSeed) {
+	unasked, cancel := context.WithTimeout(ctx, silentSeedWait)
+	defer cancel()
+	c.await(unasked, nil)
+	if c.Chosen() != 0 || ctx.Err() != nil {
 		return
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if news, isSeed := c.seeds[addr]; isSeed {
-		change(&news)
-		c.seeds[addr] = news
-		c.decide()
+	unheard := c.unheard()
+	c.mu.Unlock()
+	// A seed that fails because ctx has ended must not pass for one that is gone.
+	asked, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*silentSeedWait)
+	defer cancel()
+	ended := make(chan struct{}, len(unheard))
+	for _, addr := range unheard {
+		go func() {
+			cluster, unproven := ask(asked, addr)
+			c.note(addr, vote{cluster, unproven})
+			ended <- struct{}{}
+		}()
+	}
+	for range unheard {
+		c.await(ctx, ended)
 	}
 }
 
-func (c *ClusterChoice) stopWaiting() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.overdue = true
-	c.decide()
+// await waits for the choice, the end of ctx, or an event.
+func (c *ClusterChoice) await(ctx context.Context, event <-chan struct{}) {
+	select {
+	case <-c.made:
+	case <-ctx.Done():
+	case <-event:
+	}
 }
 
-// decide makes the choice if it can, and wakes those who wait. The lock must be held.
-func (c *ClusterChoice) decide() {
-	votes := c.votes()
-	for cluster, count := range votes {
-		uncontested := len(votes) == 1 && c.waitIsOver()
-		if uncontested || 2*count > len(c.seeds) {
-			c.chosen.CompareAndSwap(0, cluster)
+// unheard returns the seeds that have not voted. The lock must be held.
+func (c *ClusterChoice) unheard() (addrs []string) {
+	for addr, v := range c.seeds {
+		if v.cluster == 0 {
+			addrs = append(addrs, addr)
 		}
 	}
-	close(c.changed)
-	c.changed = make(chan struct{})
+	return addrs
+}
+
+// adoptUncontested chooses the only cluster that has votes. The lock must be held.
+func (c *ClusterChoice) adoptUncontested() {
+	if clusters := slices.Collect(maps.Keys(c.votes())); len(clusters) == 1 {
+		c.Adopt(clusters[0])
+	}
 }
 
 // votes counts the seeds of each cluster. If members and relays disagree, it counts only members,
@@ -149,13 +205,13 @@ func (c *ClusterChoice) decide() {
 func (c *ClusterChoice) votes() map[uint64]int {
 	all := map[uint64]int{}
 	members := map[uint64]int{}
-	for _, news := range c.seeds {
-		if news.cluster == 0 {
+	for _, v := range c.seeds {
+		if v.cluster == 0 {
 			continue
 		}
-		all[news.cluster]++
-		if !news.unproven {
-			members[news.cluster]++
+		all[v.cluster]++
+		if !v.unproven {
+			members[v.cluster]++
 		}
 	}
 	if len(all) > 1 && len(members) > 0 {
@@ -164,18 +220,11 @@ func (c *ClusterChoice) votes() map[uint64]int {
 	return all
 }
 
-func (c *ClusterChoice) waitIsOver() bool {
-	for _, news := range c.seeds {
-		if news.cluster == 0 && !news.failed {
-			return c.overdue
-		}
-	}
-	return true
-}
-
-// disagreement returns an error if the seeds name several clusters, and no more news is awaited.
+// disagreement returns an error if the seeds name several clusters.
 func (c *ClusterChoice) disagreement() error {
-	if len(c.votes()) < 2 || !c.waitIsOver() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.votes()) < 2 {
 		return nil
 	}
 	var found []string

@@ -58,6 +58,24 @@ func (l *Link) greet(
 	return s, cluster, nil
 }
 
+// askSeed is an AskSeed. Its connection is no link's, so it waits for no ticket, spread or backoff.
+func (c *Caller) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
+	conn, err := c.Dial(ctx, addr)
+	if err != nil {
+		return 0, false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if state := stateOf(conn); c.IsRevoked != nil && c.IsRevoked(state.PeerCertificates[0]) {
+		return 0, false
+	}
+	s, cluster, err := open(conn, c.Frontend, c.wants())
+	if err != nil {
+		return 0, false
+	}
+	return cluster, s.MustProve
+}
+
 // admitAndRead reads the connection while the session's admission is being decided, and afterwards.
 // Under TLS a gateway believes a member only once others have said that it is not revoked, and may
 // have to ask them over sessions that it does not believe yet either. So a connection carries calls

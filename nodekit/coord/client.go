@@ -71,10 +71,11 @@ type Config struct {
 // ClusterChoice decides which cluster a node joins, since another may answer at one of its seeds.
 // The client module's fastlane.ClusterChoice is one.
 type ClusterChoice interface {
-	// Failed notes that a seed has named no cluster.
-	Failed(addr string)
-	// Vote notes a seed's cluster, and waits for the choice.
-	Vote(ctx context.Context, addr string, cluster uint64, unproven bool) error
+	// Vote notes a seed's cluster, and waits for the choice. It may ask the other seeds.
+	Vote(
+		ctx context.Context, addr string, cluster uint64, unproven bool,
+		ask func(ctx context.Context, addr string) (cluster uint64, unproven bool),
+	) error
 	// Chosen is 0 until the choice is made.
 	Chosen() uint64
 }

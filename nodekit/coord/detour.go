@@ -72,18 +72,26 @@ func (c *Client) Suggest(addrs []string) {
 	c.suggested = addrs
 }
 
-func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
-	var answer *pdpb.GetMembersResponse
+func (c *Client) getMembers(ctx context.Context, addr string) (*pdpb.GetMembersResponse, error) {
 	pd, err := c.client(addr)
-	if err == nil {
-		answer, err = Call(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+	if err != nil {
+		return nil, err
 	}
+	return Call(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+}
+
+// askSeed returns zero unless the member at addr names its cluster.
+func (c *Client) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
+	answer, _ := c.getMembers(ctx, addr)
+	return answer.GetHeader().GetClusterId(), false
+}
+
+func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
+	answer, err := c.getMembers(ctx, addr)
 	own := c.Joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
-	if own == 0 && theirs == 0 {
-		c.config.Choice.Failed(addr)
-	} else if own == 0 && err == nil && theirs != c.OnDisk.Load() {
-		err = c.config.Choice.Vote(ctx, addr, theirs, false)
+	if own == 0 && theirs != 0 && err == nil && theirs != c.OnDisk.Load() {
+		err = c.config.Choice.Vote(ctx, addr, theirs, false, c.askSeed)
 		own = c.config.Choice.Chosen()
 	}
 	if err == nil && own != 0 && theirs != own {
