@@ -2,7 +2,8 @@ package client
 
 import "github.com/ledgerline/meridian/client/holds"
 
-// Hold keeps garbage collection from passing a timestamp, until its method Release is called.
+// Hold keeps garbage collection from passing a timestamp, until its method Release is called or
+// its Client is closed.
 type Hold = holds.Hold
 
 // Hold asks the cluster to keep the versions that a snapshot at ts can see. Package txn does so for

@@ -3,7 +3,6 @@
 package holds
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -18,36 +17,27 @@ type Set struct {
 
 // Hold keeps one timestamp in its Set.
 type Hold struct {
-	set     *Set
-	id      uint64
-	cleanup runtime.Cleanup
+	set *Set
+	id  uint64
 }
 
-// Add holds a timestamp until Release. If the Hold is dropped instead, it ends when Go's garbage
-// collector finds it, which can take two minutes.
+// Add holds a timestamp until Release.
 func (s *Set) Add(ts timestamp.Timestamp) *Hold {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.held == nil {
 		s.held = map[uint64]timestamp.Timestamp{}
 	}
 	s.lastID++
-	h := &Hold{set: s, id: s.lastID}
-	s.held[h.id] = ts
-	s.mu.Unlock()
-	h.cleanup = runtime.AddCleanup(h, s.remove, h.id)
-	return h
+	s.held[s.lastID] = ts
+	return &Hold{set: s, id: s.lastID}
 }
 
 // Release ends the hold. A second call does nothing.
 func (h *Hold) Release() {
-	h.cleanup.Stop()
-	h.set.remove(h.id)
-}
-
-func (s *Set) remove(id uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.held, id)
+	h.set.mu.Lock()
+	defer h.set.mu.Unlock()
+	delete(h.set.held, h.id)
 }
 
 // Oldest returns the lowest timestamp that is held, or 0 if there is none.

@@ -18,13 +18,14 @@ func TestTheOldestHoldLastsUntilAllItsHoldersHaveReleasedIt(t *testing.T) {
 	}
 }
 
-func TestADroppedHoldEnds(t *testing.T) {
+func TestAHoldOutlastsItsLastReference(t *testing.T) {
 	var set Set
 	set.Add(5)
-	defer set.Add(9).Release()
-	for began := time.Now(); set.Oldest() != 9; runtime.GC() {
-		if time.Since(began) > time.Minute {
-			t.Fatalf("the oldest hold is still %d", set.Oldest())
-		}
+	for range 10 {
+		runtime.GC()
+		time.Sleep(time.Millisecond) // A cleanup would run on another goroutine.
+	}
+	if set.Oldest() != 5 {
+		t.Error("a hold has ended without Release")
 	}
 }

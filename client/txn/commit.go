@@ -60,7 +60,7 @@ func (t *Txn) commit(ctx context.Context, seniority uint64, transit time.Duratio
 	}
 	t.hasEnded = true
 	t.worked = time.Since(t.began)
-	defer t.hold.Release()
+	defer t.release()
 	if len(t.writes) > 0 {
 		c := &commit{db: t.snapshot.db, txn: t, startTS: uint64(t.StartTS()), seniority: seniority}
 		c.transit = transit

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 type Txn struct {
 	snapshot Snapshot
 	hold     *client.Hold
+	// cleanup releases the hold if the transaction is dropped before it has ended.
+	cleanup runtime.Cleanup
 	// began is when the start timestamp was asked for, and stamped when it arrived.
 	began, stamped time.Time
 	// worked is the time from began until Commit was called.
@@ -39,13 +42,25 @@ func (db *DB) Begin(ctx context.Context) (*Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Txn{
+	t := &Txn{
 		snapshot: Snapshot{db, startTS},
-		hold:     db.oracle.Hold(startTS),
 		began:    began,
 		stamped:  time.Now(),
 		writes:   map[string]*kvrpcpb.Mutation{},
-	}, nil
+	}
+	t.keep(db.oracle.Hold(startTS))
+	return t, nil
+}
+
+// keep makes a hold last until release, or until the transaction can no longer be used.
+func (t *Txn) keep(hold *client.Hold) {
+	t.hold = hold
+	t.cleanup = runtime.AddCleanup(t, (*client.Hold).Release, hold)
+}
+
+func (t *Txn) release() {
+	t.cleanup.Stop()
+	t.hold.Release()
 }
 
 var errRolledBack = errors.New("the transaction has been rolled back: begin a new one")
@@ -56,7 +71,7 @@ func (t *Txn) Rollback() {
 	if !t.hasEnded {
 		t.hasEnded = true
 		t.result = errRolledBack
-		t.hold.Release()
+		t.release()
 	}
 }
 
