@@ -33,8 +33,12 @@ func (c *Client) takeDatagram(packet *fastlane.Packet, n int, arrived time.Time)
 	c.answerAndUnlock(from, session, f, arrived)
 }
 
-// readOne takes a datagram from the socket, and reports whether there was one.
+// readOne takes a datagram from the socket, and reports whether there was one. A loop may call it
+// for a client that has no socket, as when that has taken the seat of one that had.
 func (c *Client) readOne() bool {
+	if c.socket == nil {
+		return false
+	}
 	packet := packets.Get().(*fastlane.Packet)
 	defer packets.Put(packet)
 	n, arrived, ok := c.socket.tryReceive(packet.Bytes[:])

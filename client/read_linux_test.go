@@ -141,12 +141,14 @@ func TestAnAnswersWaitInTheSocketIsTheClientsOwn(t *testing.T) {
 
 // lateLoop is an event loop that runs only when the test calls it.
 type lateLoop struct {
+	read     func()
 	wake     func()
 	wakeAt   atomic.Pointer[time.Time]
 	settings atomic.Int32
 }
 
-func (l *lateLoop) Watch(_ int, _, wake func()) error {
+func (l *lateLoop) Watch(_ int, read, wake func()) error {
+	l.read = read
 	l.wake = wake
 	return nil
 }
@@ -157,6 +159,24 @@ func (l *lateLoop) WakeAt(at time.Time) {
 }
 
 func (*lateLoop) Leave() {}
+
+func TestALoopMayReadForAClientWithoutDatagrams(t *testing.T) {
+	listener := startScriptedFrontend(func(*fastlane.Session, fastlane.Frame) {})
+	defer listener.Close()
+	loop := new(lateLoop)
+	c, err := client.Dial(t.Context(), []string{listener.Addr().String()},
+		client.WithoutDatagrams(), client.WithEventLoop(loop))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Errorf("a needless read has panicked: %v", failure)
+		}
+	}()
+	loop.read()
+}
 
 func TestRequestsSendNoRetriesPastALoopThatIsBehind(t *testing.T) {
 	listener := startScriptedFrontend(func(*fastlane.Session, fastlane.Frame) {})
