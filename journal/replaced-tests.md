@@ -1903,3 +1903,10 @@ A model that did not write the change read it, and agrees. It adds that a backup
 | `TestSlowSenderGetsOneSliceOfEachTurn` | `TestSlowSenderGetsOneSliceOfEachIteration` |
 | `TestTurnsGoToMembersAndBegunHandshakesFirst` | `TestPermitsGoToMembersAndBegunHandshakesFirst` |
 | `TestWakingYieldsWhileTurnsAreLong` | `TestWakingYieldsWhileIterationsAreLong` |
+
+## The choice of a cluster, and dropped holds
+
+| was | is | why |
+|---|---|---|
+| Two cases of `TestTheSeedsChooseTheCluster`: failed seeds cost no time, and silent ones a second | They cost 1 s and 3 s | The first demanded [the bug](bugs/rejected-udp-picks-other-cluster.md). Both still demand the choice at an exact time, and the other cases are unchanged. |
+| `TestADroppedHoldEnds` | `TestAHoldOutlastsItsLastReference`, and `TestTheHoldOfADroppedTransactionEnds` | It demanded [the bug](bugs/dropped-hold-ends.md). The second demands the same as it did, of a transaction. |

@@ -1,0 +1,16 @@
+# second-address-picks-other-cluster: a name's IPv6 address made a gateway take another cluster
+
+**Status:** fixed.
+
+**Found by** an independent check of 917675b2, by a model.
+
+**How it showed.** As [rejected-udp-picks-other-cluster](rejected-udp-picks-other-cluster.md), with no firewall. Each member's name
+also had an IPv6 address, at which nothing listened. 10 of 10 gateways took the other cluster.
+
+**Cause.** The first Open went to that address, and its bounce counted as the failure of the seed.
+
+**Fix.** A caller's failures no longer count. The choice asks the silent seeds itself, over TCP.
+[Choosing a cluster](../choosing-a-cluster.md) has the options, the cost, and what remains.
+
+**Test.** `TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds` in `client/fastlane`. On real processes, none of 10 gateways now takes the
+other cluster.
