@@ -45,6 +45,9 @@
 // The AES-256 key is HKDF-SHA256 of the shared secret. Its salt is the SHA-256 of the signed
 // application and then that of the signed card, and its info is "Meridian admission".
 //
+// The contents have a third statement, without a chain, for a gateway that saves its ticket. It is
+// "ticket key", a zero byte and the X25519 key (32) of docs/fast-lane.md#saved-tickets.
+//
 // After the TLS handshake, a gateway sends "MRAP". A server of an earlier release refuses that in
 // HTTP. Each message is then the length of the rest (4), its kind (1), the number of the
 // application (4), the length of its text (2), that text, and a body. See [Kind], and package

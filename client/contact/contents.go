@@ -24,9 +24,13 @@ type Contents struct {
 	Revocations uint64 `json:"revocations,string"`
 	// Ticket is an encoded fastlane.Ticket.
 	Ticket []byte `json:"ticket"`
+	// IssuerKey is the signed key to which the ticket can be bound. Release 0.3.0 sends none.
+	IssuerKey []byte `json:"issuer_key,omitempty"`
 	// Life is how long the ticket lasts, so that the two wall clocks need not agree.
 	Life time.Duration `json:"life_ns"`
 }
+
+func (c Contents) isBindable() bool { return len(c.IssuerKey) > 0 }
 
 // refusal turns the body of a Finished into an error, or into nil if it is empty.
 func refusal(why []byte) error {

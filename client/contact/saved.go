@@ -3,12 +3,19 @@ package contact
 // A gateway that has a disk keeps its tickets and its X25519 key there, and then starts without a
 // handshake. The file is sealed under a key that is derived from the certificate's private key. So
 // a copy is useless without that, and a file that is damaged, planted or another's fails to open.
+//
+// Gateways may share that private key, and a thief may have it and the file. So a ticket is in the
+// file only if its frontend has signed a key to bind it to, and is then only ever used bound
+// (fastlane.Ticket.Bind). No answer from the network can change that: a frontend that refuses a
+// bound ticket is asked for a new one, over TLS.
 
 import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -23,6 +30,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/admission"
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/holder"
 	"github.com/ledgerline/meridian/client/reread"
 )
@@ -34,6 +42,8 @@ type File struct {
 	// leaf is the certificate with which the gateway has started.
 	leaf   []byte
 	loaded savedState
+	// unsaved is the key to which the tickets are bound. Each start draws its own.
+	unsaved *ecdh.PrivateKey
 
 	mu sync.Mutex
 	// written is what the file was last given, before sealing.
@@ -110,6 +120,10 @@ func newFile(dir string, config *tls.Config, seeds []string) (*File, error) {
 	seeds = slices.Sorted(slices.Values(seeds))
 	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", holder.Of(leaf), seeds))
 	f := &File{path: filepath.Join(dir, fmt.Sprintf("tickets-%x", name[:8])), leaf: leaf.Raw}
+	f.unsaved, err = ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
 	f.aead, err = cipher.NewGCMWithRandomNonce(block)
 	return f, err
 }
@@ -143,7 +157,22 @@ func (f *File) Key() []byte {
 	return f.loaded.Key
 }
 
-// tickets hands over those that have not ended.
+// bind binds a ticket if it will be saved. Any other is known only to this process and its
+// frontend, which is then spared the exchange.
+func (f *File) bind(
+	ticket fastlane.Ticket, c Contents, frontend *x509.Certificate,
+) (fastlane.Ticket, error) {
+	if f == nil || !c.isBindable() {
+		return ticket, nil
+	}
+	issuerKey, err := admission.CheckIssuerKey(c.IssuerKey, frontend)
+	if err != nil {
+		return fastlane.Ticket{}, err
+	}
+	return ticket.Bind(f.unsaved, issuerKey)
+}
+
+// tickets hands over those that have not ended, and can be bound.
 func (f *File) tickets() map[string]savedTicket {
 	if f == nil {
 		return nil
@@ -151,7 +180,7 @@ func (f *File) tickets() map[string]savedTicket {
 	tickets := f.loaded.Tickets
 	f.loaded.Tickets = nil
 	for addr, t := range tickets {
-		if time.Now().After(t.EndsAt) {
+		if time.Now().After(t.EndsAt) || !t.Contents.isBindable() {
 			delete(tickets, addr)
 		}
 	}
@@ -171,7 +200,7 @@ func (w *Wallet) save(own *tls.Certificate) {
 	state := savedState{Key: w.config.Key.Bytes(), Tickets: map[string]savedTicket{}}
 	w.mu.Lock()
 	for addr, e := range w.entries {
-		if e.chain != nil {
+		if e.chain != nil && e.contents.isBindable() {
 			state.Tickets[addr] = savedTicket{e.chain, e.contents, e.endsAt}
 		}
 	}

@@ -190,17 +190,21 @@ func (w *Wallet) Start() {
 // takeSaved checks a saved chain, since the authorities may have changed.
 func (w *Wallet) takeSaved(addr string, e *entry) {
 	cert, err := verifierFor(w.config.TLS, addr)(e.chain)
-	if err != nil || w.hold(e, cert, e.contents.Ticket, time.Until(e.endsAt)) != nil {
+	if err != nil || w.hold(e, cert, e.contents, time.Until(e.endsAt)) != nil {
 		e.dropTicket()
 	}
 }
 
 // hold gives an entry a new ticket.
-func (w *Wallet) hold(e *entry, cert *x509.Certificate, encoded []byte, life time.Duration) error {
-	ticket, ok := fastlane.ParseTicket(encoded)
+func (w *Wallet) hold(e *entry, cert *x509.Certificate, c Contents, life time.Duration) error {
+	ticket, ok := fastlane.ParseTicket(c.Ticket)
 	life = min(life, fastlane.MaxTicketLife, time.Until(cert.NotAfter))
 	if !ok || life <= 0 {
 		return errors.New("an admission has no ticket that is good now")
+	}
+	ticket, err := w.file.bind(ticket, c, cert)
+	if err != nil {
+		return err
 	}
 	e.held = &fastlane.HeldTicket{Ticket: ticket, Certificate: cert}
 	e.endsAt = time.Now().Add(life)
@@ -314,12 +318,13 @@ func (w *Wallet) keep(a *application, o opened) error {
 	if (!isSame && !isWanted) || (isSame && n == nil && a.sentAt.Before(e.appliedAt)) {
 		return nil
 	}
-	// A new ticket costs a new session.
-	if isSame && !e.isDoubted && (n == nil || !n.renews) {
+	// A new ticket costs a new session. But one that is not bound must never come to be saved.
+	isBoundAlike := e.contents.isBindable() == o.contents.isBindable()
+	if isSame && isBoundAlike && !e.isDoubted && (n == nil || !n.renews) {
 		o.contents.Ticket = e.contents.Ticket
 	} else {
 		life := o.contents.Life - time.Since(a.sentAt)
-		if err := w.hold(e, o.frontend, o.contents.Ticket, life); err != nil {
+		if err := w.hold(e, o.frontend, o.contents, life); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,9 @@ package fastlane
 // that has drawn it. The gateway's keeps a recorded Opened, and so a recorded Answer, from opening
 // in a later session. The frontend's keeps a recorded Open and Ask from being answered a second
 // time under the same key and serial.
+//
+// If the ticket is bound (ticket.go), the gateway's public key (32) follows the blob, and the
+// session's keys come from the outcome of the exchange too.
 
 import (
 	"crypto/hmac"
@@ -32,7 +35,7 @@ const (
 
 const (
 	// MaxOpen bounds the body of an Open, in bytes.
-	MaxOpen = nonceSize + MaxBlob + tagSize
+	MaxOpen = nonceSize + MaxBlob + publicSize + tagSize
 	// TicketSessionBit is set in the ID of each session that a ticket has opened. Only those are
 	// sent Gone.
 	TicketSessionBit = 1 << 63
@@ -73,6 +76,9 @@ type Opening struct {
 
 // NewOpening asks for the features in wants.
 func NewOpening(ticket Ticket, wants Features) *Opening {
+	if ticket.boundTo != nil {
+		wants |= FeatureBound
+	}
 	return &Opening{ticket: ticket, wants: wants, nonce: NewNonce()}
 }
 
@@ -82,7 +88,7 @@ func (o *Opening) ID() uint64 { return le.Uint64(o.nonce[:]) }
 // Datagram returns the Open.
 func (o *Opening) Datagram() []byte {
 	b := Frame{Kind: Open, Session: o.ID(), Serial: uint64(o.wants)}.appendHeader(nil)
-	b = slices.Concat(b, o.nonce[:], o.ticket.Blob)
+	b = slices.Concat(b, o.nonce[:], o.ticket.Blob, o.ticket.boundTo)
 	return append(b, openTag(&o.ticket, &o.nonce, b)...)
 }
 
@@ -134,7 +140,12 @@ func (i *Issuer) ReadOpen(f Frame, now time.Time) (OpenRequest, error) {
 	}
 	tagged := f.Body[:len(f.Body)-tagSize]
 	tag := f.Body[len(tagged):]
-	ticket, holder, ok := i.unseal(tagged[nonceSize:])
+	blob := tagged[nonceSize:]
+	isBound := Features(f.Serial)&FeatureBound != 0
+	if isBound {
+		blob = blob[:len(blob)-publicSize]
+	}
+	ticket, holder, ok := i.unseal(blob)
 	left := min(ticket.Ends.Sub(now), MaxTicketLife)
 	if i.isPlain {
 		left = MaxTicketLife
@@ -146,10 +157,18 @@ func (i *Issuer) ReadOpen(f Frame, now time.Time) (OpenRequest, error) {
 	if !hmac.Equal(tag, openTag(&ticket, &r.Nonce, append(f.appendHeader(nil), tagged...))) {
 		return OpenRequest{}, ErrBadOpen
 	}
+	if isBound { // This comes last, since it takes several times as long as all the rest.
+		var err error
+		r.ticket.agreed, err = exchange(i.binding, tagged[len(tagged)-publicSize:])
+		if err != nil {
+			return OpenRequest{}, ErrBadOpen
+		}
+	}
 	return r, nil
 }
 
-// BlobIn returns the ticket's blob in an Open, which is not checked, or nil if that is too short.
+// BlobIn returns the ticket's blob in an Open, with the key to which it is bound. It checks
+// nothing, and returns nil if the Open is too short.
 func BlobIn(open Frame) []byte {
 	if len(open.Body) < nonceSize+tagSize {
 		return nil
@@ -182,7 +201,8 @@ func sessionKeys(
 	ticket *Ticket, gateways, frontends Nonce, id uint64,
 ) (toFrontend, fromFrontend seal, lookupKey []byte) {
 	salt := slices.Concat(gateways[:], frontends[:])
-	keys := derive(ticket.Secret[:], salt, string(le.AppendUint64([]byte(sessionLabel), id)), 64)
+	secret := slices.Concat(ticket.Secret[:], ticket.agreed)
+	keys := derive(secret, salt, string(le.AppendUint64([]byte(sessionLabel), id)), 64)
 	return surely(newSeal(keys[:16])), surely(newSeal(keys[16:32])), keys[32:]
 }
 

@@ -2,6 +2,8 @@ package fastlane
 
 import (
 	"bytes"
+	"crypto/ecdh"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"reflect"
@@ -71,8 +73,30 @@ func TestATicketOpensASession(t *testing.T) {
 	}
 }
 
+func boundTicket() Ticket {
+	ticket := testTicket()
+	return surely(ticket.Bind(surely(ecdh.X25519().GenerateKey(rand.Reader)), ticket.IssuerKey))
+}
+
+func BenchmarkAnOpenAtTheFrontend(b *testing.B) {
+	for name, ticket := range map[string]Ticket{"unbound": testTicket(), "bound": boundTicket()} {
+		b.Run(name, func(b *testing.B) {
+			open := parsed(NewOpening(ticket, 0).Datagram())
+			for p := new(Packet); b.Loop(); {
+				request := surely(testIssuer.ReadOpen(open, issuedAt))
+				request.Accept(p, 1, NewNonce(), testTerms)
+			}
+		})
+	}
+}
+
 func TestEveryBitOfAnOpeningIsChecked(t *testing.T) {
-	opening := NewOpening(testTicket(), 0)
+	expectEveryBitChecked(t, testTicket())
+	expectEveryBitChecked(t, boundTicket())
+}
+
+func expectEveryBitChecked(t *testing.T, ticket Ticket) {
+	opening := NewOpening(ticket, 0)
 	open := opening.Datagram()
 	_, opened := accept(t, testIssuer, open)
 	flipped := func(b []byte, bit int) Frame {

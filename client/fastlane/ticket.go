@@ -4,10 +4,16 @@ package fastlane
 // stands for a check of the gateway's certificate that has been made once, so that a session can
 // open with one datagram each way (opening.go). The frontend stores no ticket: what it must
 // remember is in the ticket's blob, which only it can open. See journal/tickets.md.
+//
+// Both sides know a ticket's secret, so whoever steals it can pose as either. A gateway that saves
+// a ticket on disk therefore binds it (Ticket.Bind) to an X25519 key that it never saves. Its
+// sessions' keys then also depend on a Diffie-Hellman exchange with the issuer's own X25519 key,
+// and the saved secret no longer suffices to answer it. See journal/bound-tickets.md.
 
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -23,6 +29,8 @@ const (
 	// FeatureCheckInErrands says that it takes a CheckIn as a datagram, and answers with a
 	// RosterPage. Only a session that a ticket has opened gets it.
 	FeatureCheckInErrands Features = 1 << 20
+	// FeatureBound is only in an Open, and says that the gateway's X25519 key follows the blob.
+	FeatureBound Features = 1 << 21
 )
 
 const (
@@ -32,13 +40,15 @@ const (
 	MaxBlob = 512
 
 	secretSize = 32
+	publicSize = 32
 	// A blob is a nonce, the sealed content and a tag. The content is the secret, the end (8), and
 	// the three strings of a Holder, each after its length.
 	blobNonceSize = 12
 	tagSize       = 16
 	minBlob       = blobNonceSize + secretSize + 8 + 3 + tagSize
 
-	issuerLabel = "meridian ticket issuer 1"
+	issuerLabel  = "meridian ticket issuer 1"
+	bindingLabel = "meridian ticket binding 1"
 )
 
 // Ticket opens any number of sessions with the frontend that has issued it. It is as secret as the
@@ -48,6 +58,27 @@ type Ticket struct {
 	Blob   []byte
 	// Ends is by the frontend's wall clock, in whole seconds. Sessions end with their ticket.
 	Ends time.Time
+	// IssuerKey is the issuer's public X25519 key. Only Issue sets it, and it is not encoded.
+	IssuerKey []byte
+
+	// boundTo is the gateway's public key, and agreed the outcome of the exchange. Both are nil
+	// unless the ticket is bound.
+	boundTo, agreed []byte
+}
+
+// Bind returns a ticket that opens sessions only with the holder of the issuer's key.
+func (t Ticket) Bind(own *ecdh.PrivateKey, issuerKey []byte) (_ Ticket, err error) {
+	t.boundTo = own.PublicKey().Bytes()
+	t.agreed, err = exchange(own, issuerKey)
+	return t, err
+}
+
+func exchange(own *ecdh.PrivateKey, other []byte) ([]byte, error) {
+	public, err := ecdh.X25519().NewPublicKey(other)
+	if err != nil {
+		return nil, err
+	}
+	return own.ECDH(public)
 }
 
 // Append encodes the ticket as its secret, its end in Unix seconds (8), and its blob.
@@ -77,6 +108,8 @@ type Holder struct {
 // Issuer makes one frontend's tickets, and opens them. It is safe for concurrent use.
 type Issuer struct {
 	aead cipher.AEAD
+	// binding is the key for bound tickets.
+	binding *ecdh.PrivateKey
 	// isPlain says that everyone knows the key.
 	isPlain bool
 }
@@ -84,8 +117,12 @@ type Issuer struct {
 // NewIssuer takes a secret that is derived from the frontend's private key. Its tickets then
 // outlast a restart, and are of no use under another certificate or in another cluster.
 func NewIssuer(secret [32]byte, cluster uint64) *Issuer {
-	key := derive(secret[:], le.AppendUint64(nil, cluster), issuerLabel, 32)
-	return &Issuer{aead: surely(cipher.NewGCM(surely(aes.NewCipher(key))))}
+	salt := le.AppendUint64(nil, cluster)
+	key := derive(secret[:], salt, issuerLabel, 32)
+	return &Issuer{
+		aead:    surely(cipher.NewGCM(surely(aes.NewCipher(key)))),
+		binding: surely(ecdh.X25519().NewPrivateKey(derive(secret[:], salt, bindingLabel, 32))),
+	}
 }
 
 // PlainIssuer is that of every frontend without TLS, where anyone may have a session.
@@ -111,7 +148,9 @@ func (i *Issuer) Issue(holder Holder, now, notAfter time.Time) (Ticket, error) {
 	rand.Read(secret[:])
 	rand.Read(nonce[:])
 	ends := min(now.Add(MaxTicketLife).Unix(), notAfter.Unix())
-	return i.issue(secret, nonce, holder, time.Unix(ends, 0))
+	ticket, err := i.issue(secret, nonce, holder, time.Unix(ends, 0))
+	ticket.IssuerKey = i.binding.PublicKey().Bytes()
+	return ticket, err
 }
 
 func (i *Issuer) issue(

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -28,6 +29,16 @@ type ticketVector struct {
 	Datagrams []ticketDatagram `json:"datagrams"`
 	Gone      hexBytes         `json:"gone"`
 	PlainBlob hexBytes         `json:"plain_ticket_blob"`
+	Bound     boundVector      `json:"bound"`
+}
+
+// boundVector is the same opening with the ticket bound.
+type boundVector struct {
+	GatewayPrivate hexBytes `json:"gateway_private_key"`
+	IssuerKey      hexBytes `json:"issuer_key"`
+	SessionKeys    hexBytes `json:"session_keys"`
+	Open           hexBytes `json:"open"`
+	Opened         hexBytes `json:"opened"`
 }
 
 type ticketDatagram struct {
@@ -69,6 +80,22 @@ func ticketExample(t *testing.T) ticketVector {
 		return surely(gcm.Open(nil, nonce, sealed, header))
 	}
 	v.OpenedBody = unseal(v.SessionKeys[16:32], opened[:18], opened[18+16:])
+
+	own := surely(ecdh.X25519().NewPrivateKey(counting(0x50, 32)))
+	b := &v.Bound
+	b.GatewayPrivate = own.Bytes()
+	b.IssuerKey = testTicket().IssuerKey
+	opening = NewOpening(surely(ticket.Bind(own, b.IssuerKey)), FeatureLingering)
+	opening.nonce = Nonce(v.GatewayNonce)
+	b.Open = opening.Datagram()
+	request = surely(testIssuer.ReadOpen(parsed(b.Open), issuedAt))
+	_, b.Opened = request.Accept(new(Packet), v.Session, Nonce(v.FrontendNonce), terms)
+	agreed := surely(own.ECDH(surely(ecdh.X25519().NewPublicKey(b.IssuerKey))))
+	secret := slices.Concat(v.Secret, agreed)
+	b.SessionKeys = surely(hkdf.Key(sha256.New, secret, salt, string(info), 64))
+	if !bytes.Equal(unseal(b.SessionKeys[16:32], b.Opened[:18], b.Opened[18+16:]), v.OpenedBody) {
+		t.Error("the recipe gives other terms for a bound ticket")
+	}
 
 	add := func(name string, from *Session, key []byte, f Frame) {
 		sealed := from.Seal(new(Packet), f)

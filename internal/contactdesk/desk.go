@@ -9,6 +9,7 @@ package contactdesk
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -59,11 +60,18 @@ type Desk struct {
 	underWay atomic.Int32
 
 	mu sync.Mutex
-	// sealer was made for sealerOf.
-	sealer   *admission.Sealer
-	sealerOf *tls.Certificate
+	// signed is nil until the first admission.
+	signed *signedKeys
 	// forwardedBy counts the open applications that each other frontend has passed on.
 	forwardedBy map[trust.Caller]int
+}
+
+// signedKeys is what a frontend signs once for all its admissions under one certificate.
+type signedKeys struct {
+	own    *tls.Certificate
+	sealer *admission.Sealer
+	// public is the key of the tickets' issuer, and issuerKey the statement of it.
+	public, issuerKey []byte
 }
 
 // New returns the Desk of a member or a relay.
@@ -285,35 +293,40 @@ func (d *Desk) admit(
 	if err != nil {
 		return nil, err
 	}
-	sealer, err := d.sealerFor(own)
+	signed, err := d.keysFor(own, ticket.IssuerKey)
 	if err != nil {
 		return nil, err
 	}
 	contents.Ticket = ticket.Append(nil)
+	contents.IssuerKey = signed.issuerKey
 	contents.Life = time.Until(ticket.Ends)
 	encoded, err := json.Marshal(contents)
 	if err != nil {
 		return nil, err
 	}
-	return sealer.Admit(applicant, encoded)
+	return signed.sealer.Admit(applicant, encoded)
 }
 
-// sealerFor takes the certificate that a ticket is of. Under a later one, the thief of that one's
+// keysFor takes the certificate that a ticket is of. Under a later one, the thief of that one's
 // key would pass for its successor.
-func (d *Desk) sealerFor(issuer *x509.Certificate) (*admission.Sealer, error) {
+func (d *Desk) keysFor(issuer *x509.Certificate, issuerKey []byte) (*signedKeys, error) {
 	own := d.identity.KeyPair()
 	if !own.Leaf.Equal(issuer) {
 		return nil, errors.New("its certificate is being renewed")
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.sealerOf != own {
-		sealer, err := admission.NewSealer(own)
-		if err != nil {
-			return nil, err
-		}
-		d.sealer = sealer
-		d.sealerOf = own
+	if d.signed != nil && d.signed.own == own && bytes.Equal(d.signed.public, issuerKey) {
+		return d.signed, nil
 	}
-	return d.sealer, nil
+	sealer, err := admission.NewSealer(own)
+	if err != nil {
+		return nil, err
+	}
+	statement, err := admission.SignIssuerKey(own, issuerKey)
+	if err != nil {
+		return nil, err
+	}
+	d.signed = &signedKeys{own: own, sealer: sealer, public: issuerKey, issuerKey: statement}
+	return d.signed, nil
 }

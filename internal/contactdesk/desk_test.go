@@ -522,7 +522,7 @@ func TestWorkWhoseCallerHasLeftIsDroppedAtTheOtherFrontendsToo(t *testing.T) {
 func TestNoTicketIsGivenUnderALaterCertificateThanItsOwn(t *testing.T) {
 	inWorld(t, func(w *world) {
 		former := w.identity(trust.Member, "a", year, "a").KeyPair().Leaf
-		if _, err := w.at["a:1"].sealerFor(former); err == nil {
+		if _, err := w.at["a:1"].keysFor(former, nil); err == nil {
 			w.t.Error("the former key's ticket passes for the new one's")
 		}
 	})
