@@ -98,10 +98,8 @@ func handler[Request any](
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if caller := trust.CallerFrom(r.Context()); !caller.Is(roles...) {
-			why := fmt.Errorf("%s may not do this: use a certificate with the role %s",
-				caller, roles[0])
-			port.HTTPActionOf(r).Denied(why)
-			http.Error(w, why.Error(), http.StatusForbidden)
+			port.Deny(w, r, fmt.Sprintf("%s may not do this: use a certificate with the role %s",
+				caller, roles[0]))
 			return
 		}
 		var request Request

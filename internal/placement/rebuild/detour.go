@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -130,7 +131,7 @@ func (c Caller) Handle(mux *http.ServeMux) {
 
 func (c Caller) passOn(w http.ResponseWriter, r *http.Request, to *url.URL) {
 	if !trust.CallerFrom(r.Context()).Is(trust.Member) {
-		http.Error(w, "only members may have a call passed on", http.StatusForbidden)
+		port.Deny(w, r, "only members may have a call passed on")
 		return
 	}
 	if !c.IsNode(to.Host) {

@@ -90,7 +90,7 @@ func (c *caller) offer(ctx context.Context, node roll.Node, offer pdext.Offer) *
 func (p *Pusher) Handle(mux *http.ServeMux) {
 	mux.HandleFunc("PUT "+detourPath, func(w http.ResponseWriter, r *http.Request) {
 		if !trust.CallerFrom(r.Context()).Is(trust.Member) {
-			http.Error(w, "only members may offer the roll", http.StatusForbidden)
+			port.Deny(w, r, "only members may offer the roll")
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
