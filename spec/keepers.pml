@@ -25,6 +25,7 @@ bit hasOldMember, hasOldKeeper;
 
 hidden byte n, mayRun, answered, survivors, newest, unheard, knowing;
 bit nothingIsMissed = true, someWitnessKnows = true, oldGroupCannotReturn = true;
+bit someWitnessTells = true;
 
 #define LATEST r[published]
 #define HALF(list) ((COUNT(list) + 1) / 2)
@@ -54,6 +55,21 @@ bit nothingIsMissed = true, someWitnessKnows = true, oldGroupCannotReturn = true
 	(BOTH(newest, SUFFICE, answered) || ((answered & gone) == 0 && !hasOldKeeper)))
 #endif
 #define SHOW(v, list, set) IS_MAJORITY(COUNTED(v, set), list)
+/* The last keeper is a `meridian keeper`, and the others are storage nodes. The wait for a witness
+   ends if it returns and tells of nothing later, or if the leader removes it unasked. The rules are
+   those of SettledRecords in package registry, and of spareNodes in package placement. */
+#define WITHOUT_DATA BIT(N - 1)
+#ifdef OLD_KEEPER_TELLS_NOTHING
+#define TELLING (knowing & ~WITHOUT_DATA)
+#else
+#define TELLING knowing
+#endif
+#ifdef OLD_EMPTY_KEEPER_REMOVES
+#define REMOVED_UNASKED WITHOUT_DATA
+#else
+#define REMOVED_UNASKED 0
+#endif
+#define WAIT_MAY_END COVERS((ALL & ~TELLING) | REMOVED_UNASKED, unheard)
 
 /* The roll is committed on two members, and the other is called laggard. */
 inline publish(laggard) {
@@ -92,7 +108,8 @@ inline tryRecovery() {
 		REQUIRE(nothingIsMissed, newest >= settled ||
 			(hasOldKeeper && gone != 0 && (COUNT(survivors) < 2 || hasOldMember)))
 	:: else -> /* The operator names the silent keepers. Ranges wait, and the roll is not trusted. */
-		REQUIRE(someWitnessKnows, newest >= settled || hasOldKeeper || (unheard & knowing) != 0)
+		REQUIRE(someWitnessKnows, newest >= settled || hasOldKeeper || (unheard & knowing) != 0);
+		REQUIRE(someWitnessTells, newest >= settled || hasOldKeeper || !WAIT_MAY_END)
 	fi;
 	/* The silent keepers store no promise, and return with the old members. Unless their disks are
 	   given up, `recover` goes on only if it hears most keepers. An old disk, or a keeper that was
