@@ -23,7 +23,7 @@ type tortureCmd struct {
 	Zones    string        `placeholder:"three|2+2+1" help:"Spread the cluster over three zones 2 ms apart, or give it five members and one zone 30 ms away."`
 	Relays   uint8         `default:"2" help:"How many relays."`
 	Stores   uint8         `default:"6" help:"How many storage nodes; 0 for timestamps alone."`
-	Keepers  uint8         `help:"How many keepers, with --stores 0. No fault strikes them, so members may keep their disks through a recovery."`
+	Keepers  uint8         `help:"How many keepers, with --stores 0. Faults strike them only between recoveries, so members may keep their disks through those."`
 	TLS      bool          `name:"tls" default:"true" negatable:"" help:"Use mutual TLS."`
 	Faults   []string      `placeholder:"NAME" help:"Inject only these faults."`
 	Dir      string        `placeholder:"DIR" help:"Keep the history, logs and disks in this new directory."`

@@ -33,7 +33,7 @@ func FaultNames() []string {
 	var all []string
 	for _, f := range slices.Concat(machineFaults, oldStateFaults, groupFaults, memberFaults,
 		recoveryFaults, routeFaults, storageFaults, storeFaults, verdictFaults, hostileFaults(),
-		sickFaults, ordinaryFaults, zoneFaults) {
+		sickFaults, ordinaryFaults, zoneFaults, keeperFaults) {
 		all = append(all, f.name)
 	}
 	return all

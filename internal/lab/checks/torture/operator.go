@@ -60,7 +60,7 @@ func (r *round) execute(c command, on *cluster.Node, addrs string, stop interrup
 	}
 	if cluster.MembersLostFlag(ended.output) != nil {
 		if len(r.cluster.Keepers) > 0 {
-			// No fault strikes a keeper, so the operator can only wait until they are all heard.
+			// No keeper is away during a recovery, so the operator waits until all are heard.
 			return ended
 		}
 		r.hasGivenUpMembers.Store(true)

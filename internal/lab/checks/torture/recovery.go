@@ -218,6 +218,7 @@ func (r *round) needlessCommands() {
 	}
 	look(&before)
 	members := r.shuffled(r.cluster.Members)
+	r.awaitRoll()
 	r.backUp()
 	if r.draws("init") {
 		for _, ended := range r.runCarelessly(r.initCommand()) {

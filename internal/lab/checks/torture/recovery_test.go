@@ -21,6 +21,17 @@ func TestMembersThatMissedARecoveryReturnOnTheirDisks(t *testing.T) {
 	}
 }
 
+//suite:quiet
+func TestTimestampsOutlastFaultsOfKeepers(t *testing.T) {
+	t.Parallel()
+	const flags = "--seed 1 --relays 1 --stores 0 --keepers 3 --once --duration 10m " +
+		"--longest 0s --faults keeper-disk,kill,partition,full-disk,blackout"
+	report := runCommand(t, labtest.Binary(t), flags)
+	if report.Violations > 0 || report.Operations == 0 || report.ByFault["keeper-disk"] != 1 {
+		t.Fatalf("rerun with: meridian-lab torture %s", flags)
+	}
+}
+
 // A member that was emptied has no generation to leave, so only an old disk shows this mutant. It
 // is caught when recoveryTimeout has passed.
 func TestTortureCatchesAMemberThatStaysInItsOldGeneration(t *testing.T) {

@@ -316,7 +316,12 @@ func (r *run) torture(ctx context.Context) error {
 	if r.storage != nil {
 		return r.storage.torture(ctx)
 	}
+	var attacks sync.WaitGroup
+	if len(r.cluster.Keepers) > 0 {
+		attacks.Go(func() { r.keeperNemesis().attack(ctx) })
+	}
 	r.coordinatorNemesis().attack(ctx)
+	attacks.Wait()
 	return nil
 }
 
