@@ -160,5 +160,9 @@ func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) 
 	if len(why.Moves) == 0 && left.Replicas > 0 {
 		text += "; " + sentences(why.Reasons)
 	}
+	if left.Replicas == 0 {
+		text += "; waiting until no range, notary or keeper of the roll is needed there; " +
+			"if this lasts, see `meridian status`, or start another node or keeper"
+	}
 	return text, err
 }

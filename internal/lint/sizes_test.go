@@ -25,7 +25,7 @@ var sizes = map[string]int{
 	"internal/consensus/leadership.Node": 260,
 	"internal/store.node":                260,
 	"internal/placement/planner.Planner": 277,
-	"internal/placement.Leader":          175,
+	"internal/placement.Leader":          174,
 
 	namedDurations: 687,
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,10 +17,6 @@ import (
 // maxReplicasCheckedAtOnce bounds the check of maintenance that is made under one hold of the map
 // lock. A zone has millions of replicas, and lookups would wait for seconds.
 const maxReplicasCheckedAtOnce = 20_000
-
-var errTooFewKeepers = fmt.Errorf("%w: too few storage nodes would be left to keep the roll, so "+
-	"timestamps could stop: first end other maintenance, start more nodes, or let the members "+
-	"reach their ports", ErrRefused)
 
 // startMaintenance believes in a cut link only if it is still reported a little later. A node that
 // has just restarted counts as unheard until its peers' next heartbeats, and the leader's next
@@ -44,43 +39,21 @@ func (l *Leader) tryMaintenance(
 ) error {
 	l.maintenanceMu.Lock()
 	defer l.maintenanceMu.Unlock()
+	checkRoll := func(m *rangemap.Map) error {
+		return coverOf(l, m, notaryDeadAfter).reachedOnly().checkWithout(ids)
+	}
 	check := func(m *rangemap.Map) error {
-		return cmp.Or(l.planner.CheckMaintenance(ids...), l.checkKeepersCanStay(m, ids))
+		return cmp.Or(l.planner.CheckMaintenance(ids...), checkRoll(m))
 	}
 	if l.countReplicasOn(ids) > maxReplicasCheckedAtOnce {
 		if err := l.checkMaintenanceByNode(ctx, ids); err != nil {
 			return l.Confirmed(ctx, err)
 		}
-		check = func(m *rangemap.Map) error { return l.checkKeepersCanStay(m, ids) }
+		check = checkRoll
 	}
 	deadline := l.uptime.after(lasting)
 	begin := func(r *registry.Record) { r.SetMaintenance(deadline, lasting) }
 	return l.editNodes(ctx, ids, begin, check)
-}
-
-// checkKeepersCanStay refuses maintenance that would stop the roll, unless other nodes can take it
-// over. Two are enough for that, and to be each other's notaries. It needs the map lock.
-func (l *Leader) checkKeepersCanStay(m *rangemap.Map, ids []rangemap.NodeID) error {
-	var staying []uint64
-	for _, n := range m.NodesAndKeepers() {
-		isAway := n.Maintenance || n.Lost || l.now()-n.HeardAt >= notaryDeadAfter ||
-			l.failsAsKeeper(uint64(n.ID))
-		canKeep := l.hasSeats(l.nodes[n.ID]) || (n.Keeper && n.State != rangemap.Removed)
-		if canKeep && !isAway && !slices.Contains(ids, n.ID) {
-			staying = append(staying, uint64(n.ID))
-		}
-	}
-	quorums := l.keeperQuorums()
-	for _, quorum := range quorums {
-		staying = slices.DeleteFunc(staying, func(node uint64) bool {
-			return slices.Contains(quorum.Machines, node) && l.isUnreached(node)
-		})
-	}
-	loss := outage.Loss{IsDown: func(node uint64) bool { return !slices.Contains(staying, node) }}
-	if len(staying) < 2 && slices.ContainsFunc(quorums, loss.Stops) {
-		return errTooFewKeepers
-	}
-	return nil
 }
 
 // QuorumNeeding returns a quorum of keepers or notaries that has yet to move off the nodes in

@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -118,9 +119,9 @@ func estimateDrain(r *http.Request, leader *placement.Leader) (any, error) {
 	}
 	var estimate planner.Drain
 	err = leader.Inspect(r.Context(),
-		func(_ *rangemap.Map, p *planner.Planner, _ time.Duration) (err error) {
+		func(m *rangemap.Map, p *planner.Planner, _ time.Duration) (err error) {
 			estimate, err = p.CheckDrain(ids...)
-			return err
+			return cmp.Or(err, placement.CheckRollOutlastsDrain(leader, m, ids))
 		})
 	return estimate, err
 }
