@@ -1,8 +1,9 @@
 # Prometheus alert rules for Meridian. Each has a runbook under its own name in docs/runbooks.md.
 #
-# Scrape members as the job meridian-member, relays as meridian-relay, and storage nodes as
-# meridian-store. Only the leader exports the metrics of ranges, storage nodes and links. The rules
-# aggregate those over instances, so that a change of leader does not restart an alert.
+# Scrape members as the job meridian-member, relays as meridian-relay, storage nodes as
+# meridian-store, and keepers as meridian-keeper. Only the leader exports the metrics of ranges,
+# storage nodes and links. The rules aggregate those over instances, so that a change of leader does
+# not restart an alert.
 groups:
   - name: meridian
     rules:
@@ -13,6 +14,14 @@ groups:
         annotations:
           summary: "No member that Prometheus scrapes is the leader, so timestamps and routes are probably refused."
           runbook: docs/runbooks.md#meridiannoleader
+      - alert: MeridianRollOverdue
+        expr: max(meridian_member_roll_overdue) == 1
+        # After a power cut, the keepers may take 40 s to vouch for the members' log.
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The roll is not renewed, so timestamps have stopped, or will if any member fails."
+          runbook: docs/runbooks.md#meridianrolloverdue
       - alert: MeridianMemberAwaited
         expr: max by (peer) (meridian_member_waits_for) == 1 and on () absent(meridian_member_leads == 1)
         for: 1m
@@ -155,6 +164,13 @@ groups:
         annotations:
           summary: "Storage node {{ $labels.node }} in rack {{ with $labels.zone }}{{ . }}/{{ end }}{{ $labels.rack }} is silent."
           runbook: docs/runbooks.md#meridianstoragenodesilent
+      - alert: MeridianKeeperAway
+        expr: max(meridian_keepers_away) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A keeper is silent, or does not store the roll."
+          runbook: docs/runbooks.md#meridiankeeperaway
       - alert: MeridianStorageNodeFlapping
         expr: max by (node) (max_over_time(meridian_node_flapping[2m])) == 1
         # This is longer than two outages count against a node.

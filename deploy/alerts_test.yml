@@ -250,6 +250,29 @@ tests:
             exp_annotations:
               summary: Since a recovery, a restore or moving in, deletions wait for an operator.
               runbook: docs/runbooks.md#meridiandeletionsheld
+  - name: keepers die, and the lead moves meanwhile
+    interval: 1m
+    input_series:
+      - {series: 'meridian_keepers_away{instance="a"}', values: 0 1 2 2 stale}
+      - {series: 'meridian_keepers_away{instance="b"}', values: _ _ _ _ 2x5}
+      - {series: 'meridian_member_roll_overdue{instance="a"}', values: 0 0 0 1 0x5}
+      - {series: 'meridian_member_roll_overdue{instance="b"}', values: 0 0 0 0 1x5}
+    alert_rule_test:
+      - {alertname: MeridianRollOverdue, eval_time: 2m}
+      - alertname: MeridianRollOverdue
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The roll is not renewed, so timestamps have stopped, or will if any member fails.
+              runbook: docs/runbooks.md#meridianrolloverdue
+      - alertname: MeridianKeeperAway
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A keeper is silent, or does not store the roll.
+              runbook: docs/runbooks.md#meridiankeeperaway
   - name: gateways wait, though no frontend holds their requests
     interval: 1m
     input_series:

@@ -147,7 +147,7 @@ func (ch *Checker) KeepCounted(ctx context.Context, placing *placement.Service) 
 func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census, error) {
 	c := Census{Ailing: map[planner.Cause][]rangemap.NodeID{}}
 	var s situation
-	var nodes availability.Nodes
+	var nodes, all availability.Nodes // Only all has the keepers.
 	err := leader.Inspect(ctx, func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
 		c.Bytes = v.Bytes()
 		c.Unreported = v.Len() - v.FreshLen()
@@ -167,9 +167,18 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 				racks[availability.RackOf(n.Labels)] = true
 			}
 		}
+		all = maps.Clone(nodes)
+		for _, n := range v.NodesAndKeepers() {
+			if n.Keeper {
+				all[n.ID] = availability.Node{State: availability.StateOf(leader, n, p, now)}
+			}
+			if n.Fresh && !availability.IsAway(all[n.ID].State) {
+				c.noteNodeAilments(n)
+			}
+		}
 		delete(racks, "")
 		c.Racks = len(racks)
-		c.Zones = countZones(p, v.Nodes(), nodes)
+		c.Zones = countZones(p, v.NodesAndKeepers(), nodes)
 		c.Unlabelled = unlabelledAmong(v.Nodes())
 		return nil
 	})
@@ -198,13 +207,13 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.GCOverdue = leader.GCOverdue()
 	c.DeletionsHeld = leader.HoldsDeletions()
 	c.RefusedGateway = leader.RefusedGateway()
-	c.Waits = nodeWaits(nodes)
+	c.Waits = nodeWaits(all)
 	c.noteRelayAilments(ch.member.Frontend().Frontends())
 	c.Apart = nodes.Apart()
 	c.Unreachable = ch.addresses.unreachable()
 	c.HeardMillis = ch.addresses.heardMillis(s.at, records, nodes)
 	counted, err := ch.countRanges(ctx, leader, s)
-	ch.findExpiring(&c, records, nodes)
+	ch.findExpiring(&c, records, all)
 	c.Safety = counted.Safety
 	c.Uncounted = counted.uncounted
 	c.NeedingAnyZone = counted.zones.Needing("", nodes)
@@ -275,9 +284,6 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 	c.nodes = append(c.nodes, n.ID)
 	c.CapacityBytes += n.Stats.CapacityBytes
 	c.UsedBytes += n.Stats.UsedBytes
-	if n.Fresh && !availability.IsAway(state) {
-		c.noteNodeAilments(n)
-	}
 	if state != availability.Up {
 		c.Ailing[state] = append(c.Ailing[state], n.ID)
 	}

@@ -35,8 +35,8 @@ func isExpiring(expiry trust.Expiry, now time.Time) bool {
 	return !expiry.At.IsZero() && now.After(expiry.Renewal.Due)
 }
 
-// certificateCache knows when the certificates of relays and storage nodes expire. It makes new
-// connections to find out, because a standing one keeps its certificate after a renewal.
+// certificateCache knows when the certificates of relays, storage nodes and keepers expire. It
+// makes new connections to find out, because a standing one keeps its certificate after a renewal.
 type certificateCache struct {
 	refreshing singleflight.Group
 
@@ -105,7 +105,8 @@ func (ch *Checker) findExpiring(c *Census, records []placement.Node, nodes avail
 	addrs := map[string]bool{}
 	nodeAt := map[string]rangemap.NodeID{}
 	for _, n := range records {
-		if nodes[n.ID].Evidence.Serving != nil {
+		isHeardKeeper := n.Keeper && !availability.IsAway(nodes[n.ID].State)
+		if isHeardKeeper || nodes[n.ID].Evidence.Serving != nil {
 			addrs[n.Addr] = true
 			nodeAt[n.Addr] = n.ID
 		}

@@ -29,27 +29,32 @@ func keepersAmong(nodes []placement.Node) (keepers []Keeper) {
 	return keepers
 }
 
-func (o *Overview) keepers() []Keeper {
-	if o.Census == nil {
+func (c *Census) keepers() []Keeper {
+	if c == nil {
 		return nil
 	}
-	return o.Census.Keepers
+	return c.Keepers
 }
 
-func keepersAway(o *Overview, _ time.Time) string {
-	var away []rangemap.NodeID
-	for _, k := range o.keepers() {
+// KeepersAway lists those that are silent, or do not store the roll. c may be nil.
+func (c *Census) KeepersAway() (away []rangemap.NodeID) {
+	for _, k := range c.keepers() {
 		if k.State == planner.Silent || (k.IsFailing && k.State != planner.Lost) {
 			away = append(away, k.ID)
 		}
 	}
-	return about("keeper", away, "the leader does not hear %s, or cannot store the roll there")
+	return away
+}
+
+func keepersAway(o *Overview, _ time.Time) string {
+	const format = "the leader does not hear %s, or cannot store the roll there"
+	return about("keeper", o.Census.KeepersAway(), format)
 }
 
 // keepersLost is brief, unless so many are lost that the leader needs an operator's word.
 func keepersLost(o *Overview, _ time.Time) string {
 	var lost []rangemap.NodeID
-	for _, k := range o.keepers() {
+	for _, k := range o.Census.keepers() {
 		if k.State == planner.Lost {
 			lost = append(lost, k.ID)
 		}
@@ -58,7 +63,7 @@ func keepersLost(o *Overview, _ time.Time) string {
 }
 
 func keepersTooFew(o *Overview, _ time.Time) string {
-	keepers := o.keepers()
+	keepers := o.Census.keepers()
 	if len(keepers) == 0 || len(keepers) >= roll.MinKeepers ||
 		o.Census.RollKeepers >= roll.MinKeepers {
 		return ""

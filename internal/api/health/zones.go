@@ -40,7 +40,7 @@ const (
 	UnknownLoss  Loss = "unknown"
 )
 
-// Zone is a zone that has members or storage nodes.
+// Zone is a zone that has members, storage nodes or keepers.
 type Zone struct {
 	ZoneCensus
 	Members []string `json:"members"`
@@ -51,7 +51,8 @@ type Zone struct {
 	Why string `json:"why,omitempty"`
 }
 
-// countZones lists the storage nodes' zones by name, with all but NeededBy.
+// countZones lists by name the zones of storage nodes and keepers, with all but what their loss
+// would stop.
 func countZones(
 	p *planner.Planner, all []*rangemap.Node, nodes availability.Nodes,
 ) (zones []ZoneCensus) {
@@ -65,6 +66,9 @@ func countZones(
 		if byName[name] == nil {
 			byName[name] = &ZoneCensus{Name: zone.Name(name)}
 		}
+		if n.Keeper {
+			continue
+		}
 		z := byName[name]
 		z.Nodes++
 		z.Replicas += n.Totals.Replicas
@@ -76,7 +80,7 @@ func countZones(
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		z := byName[name]
-		z.Silent = p.IsSilentZone(name, isSilent)
+		z.Silent = z.Nodes > 0 && p.IsSilentZone(name, isSilent)
 		zones = append(zones, *z)
 	}
 	return zones

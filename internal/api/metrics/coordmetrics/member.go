@@ -27,6 +27,10 @@ func Member(status func() leadership.Status) metrics.Source {
 			listed && self.Learner)
 		s.Flag("member_disk_failing", "Whether writes to this member's disk hang or fail.",
 			own.Sick && !own.Uncallable)
+		s.Flag("member_roll_overdue",
+			"Whether this member leads without a current roll, so that timestamps come from the "+
+				"reserve, or have stopped.",
+			own.Horizon != "")
 		s.Gauge("member_term", "The highest term that this member knows of.", float64(own.Term))
 		s.Gauge("member_applied_index",
 			"The index of the last Raft log entry that this member has applied.",
