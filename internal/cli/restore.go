@@ -71,6 +71,7 @@ func (c restoreCmd) run(ctx context.Context, m *machine.Machine) error {
 	dialer := port.Dialer{Machine: m, Identity: id}
 	orders := c.orders()
 	orders.SharedInBackup = registry.SharedHolder(backup.Records)
+	orders.FoundingOfBackup = leadership.FoundingIn(backup.Records)
 	var answers recovery.Survey
 	var peers leadership.Members
 	survey := func() (recovery.Plan, error) {

@@ -85,6 +85,9 @@ func Run(ctx context.Context, config Config) error {
 	defer s.client.Close()
 	cluster := s.Disk.Owner().Cluster
 	s.client.OnDisk.Store(cluster)
+	if cluster != 0 {
+		s.client.NoteFenced(s.Disk.state().Founding)
+	}
 
 	s.roll.Handle(s.Mux)
 	s.Mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
@@ -244,7 +247,8 @@ func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
 	self := s.Disk.state()
 	found := pdext.RecoveryInfo{
 		Cluster: self.Cluster, Node: self.Node, ID: self.Node, Fence: self.Fence, Kept: kept,
-		Revoked: s.Identity.Revoked(), Muster: self.Muster, IsRemoved: self.IsRemoved,
+		Founding: self.Founding, Revoked: s.Identity.Revoked(),
+		Muster: self.Muster, IsRemoved: self.IsRemoved,
 	}
 	if leader, err := s.client.FindLeader(r.Context()); err == nil &&
 		leader.Cluster == self.Cluster {

@@ -17,6 +17,8 @@ type RecoveryInfo struct {
 	// Cluster is zero if the node has never joined one.
 	Cluster uint64           `json:"cluster,string"`
 	Fence   leadership.Fence `json:"fence"`
+	// Founding is NoFounding if the node has no fence yet, or runs release 0.3.0.
+	Founding protocol.Founding `json:"founding,string,omitempty"`
 	// Node is the storage node's own ID, or zero if it has none yet.
 	Node uint64 `json:"node,omitempty"`
 	// Timestamp and ID are the highest on its disk. If the node has read the oracle since it

@@ -136,6 +136,11 @@ func (n *nodeSurvey) askNode(ctx context.Context, addr string) {
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	isOurID := memory.Cluster == n.cluster
+	if isOurID && leadership.FoundingsDiffer(uint64(memory.Founding), n.founding) {
+		n.namesakes = append(n.namesakes, addr)
+		return
+	}
 	n.Nodes[addr] = memory
 	if holder != "" {
 		n.Holders[addr] = holder
@@ -170,6 +175,17 @@ func (r *holderReader) Read(b []byte) (int, error) {
 		return 0, io.ErrUnexpectedEOF
 	}
 	return read, err
+}
+
+// checkNoNamesake fails if a node of another founding has answered.
+func (s Survey) checkNoNamesake(p *Plan) error {
+	if len(s.namesakes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is of another founding of cluster %d than the storage node at %s, so "+
+		"`meridian init --cluster-id` was run twice: check that it is the right one, and if it "+
+		"is, stop that node or add --ignore-store with its address",
+		p.Source, p.Cluster, slices.Min(s.namesakes))
 }
 
 // ifItLies returns the sentence to add to a refusal that rests on what the storage nodes at these

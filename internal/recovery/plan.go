@@ -100,6 +100,11 @@ func (s Survey) Recovery() (Plan, error) {
 				"%s is of cluster %d, and %s of cluster %d: stop the one that does not belong",
 				m.Status.Addr, m.Log.Base.Cluster, best.Status.Addr, best.Log.Base.Cluster)
 		}
+		founding := leadership.FoundingIn(m.Log.Base.Records)
+		if best != nil && founding != leadership.FoundingIn(best.Log.Base.Records) {
+			return Plan{}, fmt.Errorf("%s and %s are of two foundings of cluster %d: stop the "+
+				"one that does not belong", m.Status.Addr, best.Status.Addr, m.Log.Base.Cluster)
+		}
 		if err := m.Log.Last().CheckFormat(version.MaxFormatLevel); err != nil {
 			return Plan{}, fmt.Errorf("the log of member %s %w", m.Status.Name, err)
 		}
@@ -442,6 +447,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) 
 	}
 	believableMillis := knownMillis + absurdMillis
 	believableID := e.id + idsBeyondLog
+	foreign = s.checkNoNamesake(p)
 	var silent, absurd []string
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[addr]

@@ -46,6 +46,11 @@ type Survey struct {
 	memberCerts, nodeCerts map[string]*x509.Certificate
 	// cluster is the one whose nodes are believed about revocations.
 	cluster uint64
+	// founding is that cluster's, or 0 if that is not known. namesakes are the addresses of nodes
+	// of another founding with its ID. Their terms, IDs and rolls mean nothing here, so they count
+	// as silent.
+	founding  uint64
+	namesakes []string
 	// revoked is the revocations that are beyond doubt. Whoever they cover counts as silent.
 	revoked revocationSet
 	// truncated are the certificates that named more addresses than were asked.
@@ -86,6 +91,8 @@ type Orders struct {
 	Caller *Caller
 	// SharedInBackup is the registry.SharedHolder of the backup that is to be restored.
 	SharedInBackup string
+	// FoundingOfBackup is its leadership.FoundingIn.
+	FoundingOfBackup uint64
 	// Unattended says that there is no operator, so that a plan must lose nothing.
 	Unattended bool
 }
@@ -153,12 +160,17 @@ func askOnce(
 ) Survey {
 	s := Survey{Nonce: rand.Uint64(), Orders: earlier.Orders, truncated: earlier.truncated}
 	s.cluster = earlier.cluster
+	s.founding = cmp.Or(earlier.founding, s.FoundingOfBackup)
+	s.namesakes = slices.Clone(earlier.namesakes)
 	s.revoked = earlier.revoked
 	s.identity = dialer.Identity
 	s.Members, s.memberCerts = askMembers(ctx, dialer, members, earlier.Members)
 	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
 		if m := s.Members[addr]; m != nil {
 			s.cluster = cmp.Or(s.cluster, m.Status.Cluster)
+			if s.founding == 0 && s.cluster != 0 && m.Log.Base.Cluster == s.cluster {
+				s.founding = leadership.FoundingIn(m.Log.Base.Records)
+			}
 			nodes = slices.Concat(nodes, registry.NodeAddrs(m.Log.Last().Records))
 		}
 	}

@@ -60,7 +60,9 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 	st.isNew = !d.Get(engine.Key(engine.KeyIdentity), func(value []byte) error {
 		return json.Unmarshal(value, who)
 	})
-	loadFounding(d, s.coordinator.Client)
+	if founding := foundingOn(d); founding != protocol.NoFounding {
+		s.coordinator.NoteFenced(founding)
+	}
 	if d.Err != nil {
 		return nil, d.Err
 	}
@@ -72,12 +74,14 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 	return st, err
 }
 
-func loadFounding(d *engine.Disk, c *coord.Client) {
+// foundingOn returns the founding that has given the disk its first fence.
+func foundingOn(d *engine.Disk) protocol.Founding {
 	var generation, founding uint64
-	if d.GetNumbers(engine.Key(engine.KeyFence), &generation) {
-		d.GetNumbers(engine.Key(engine.KeyFounding), &founding)
-		c.NoteFenced(protocol.Founding(founding))
+	if !d.GetNumbers(engine.Key(engine.KeyFence), &generation) {
+		return protocol.NoFounding
 	}
+	d.GetNumbers(engine.Key(engine.KeyFounding), &founding)
+	return max(protocol.Founding(founding), protocol.UnnamedFounding)
 }
 
 // saveFounding must be in the same write as the disk's first fence.
