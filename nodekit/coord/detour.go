@@ -77,7 +77,7 @@ func (c *Client) getMembers(ctx context.Context, addr string) (*pdpb.GetMembersR
 	if err != nil {
 		return nil, err
 	}
-	return Call(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+	return Call(c.withFencedIn(ctx), pd.GetMembers, &pdpb.GetMembersRequest{})
 }
 
 // askSeed returns zero unless the member at addr names its cluster.

@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,14 @@ func Describe(id uint64, addr string, labels map[string]string, started time.Tim
 // stored none. It must be called before the node next registers.
 func (c *Client) NoteFenced(stored protocol.Founding) {
 	c.fencedBy.Store(uint64(max(stored, protocol.UnnamedFounding)))
+}
+
+// withFencedIn keeps members that have lost their disks from founding this node's cluster again.
+func (c *Client) withFencedIn(ctx context.Context) context.Context {
+	if protocol.Founding(c.fencedBy.Load()) == protocol.NoFounding {
+		return ctx
+	}
+	return protocol.WithFencedIn(ctx, cmp.Or(c.Joined.Load(), c.OnDisk.Load()))
 }
 
 // IsOfAnotherFounding says that the node has its fence from another founding than this leader's.

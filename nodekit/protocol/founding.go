@@ -1,14 +1,21 @@
 package protocol
 
 import (
+	"context"
+	"strconv"
+
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
-const foundingField protowire.Number = 7015
+const (
+	foundingField protowire.Number = 7015
+	fencedInKey                    = "meridian-fenced-in"
+)
 
 // Founding tells apart the groups that `meridian init --cluster-id` can found under one cluster ID.
 // Their fences all begin anew, and none has another's rules, holds or revocations. So a node stores
@@ -40,6 +47,20 @@ func FoundingOf(h *pdpb.ResponseHeader) Founding {
 func AddFencedBy(store *metapb.Store, f Founding) {
 	store.XXX_unrecognized = append(store.XXX_unrecognized,
 		tuple.Field(foundingField, uint64(f))...)
+}
+
+// WithFencedIn has a call of GetMembers name the cluster from which the node has a fence. That is
+// metadata, since members tell stock clients by their requests' lack of a header.
+func WithFencedIn(ctx context.Context, cluster uint64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, fencedInKey, strconv.FormatUint(cluster, 10))
+}
+
+// FencedIn returns 0 if a call does not say.
+func FencedIn(ctx context.Context) (cluster uint64) {
+	if said := metadata.ValueFromIncomingContext(ctx, fencedInKey); len(said) > 0 {
+		cluster, _ = strconv.ParseUint(said[0], 10, 64) // A garbled one says nothing.
+	}
+	return cluster
 }
 
 // FencedBy returns nil if the description does not say.

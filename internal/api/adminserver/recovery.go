@@ -33,7 +33,7 @@ func (s *Server) found(r *http.Request) (any, error) {
 		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	err = s.member.Found(r.Context(), origin)
-	if errors.Is(err, leadership.ErrFloorAhead) {
+	if errors.Is(err, leadership.ErrFloorAhead) || errors.Is(err, member.ErrServedBefore) {
 		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	if errors.Is(err, leadership.ErrFounded) {

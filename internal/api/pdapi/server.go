@@ -23,10 +23,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -92,6 +94,11 @@ func (s *Server) AnnounceMembers(ctx context.Context) {
 func (s *Server) GetMembers(
 	ctx context.Context, r *pdpb.GetMembersRequest,
 ) (*pdpb.GetMembersResponse, error) {
+	if cluster := protocol.FencedIn(ctx); cluster != 0 && trust.CallerFrom(ctx).Is(trust.Store) {
+		if from, ok := peer.FromContext(ctx); ok {
+			s.Member.NoteOrphan(cluster, from.Addr.String())
+		}
+	}
 	if known, polls := protocol.KnownFence(r.GetHeader()); polls {
 		return s.awaitLeading(ctx, known), nil
 	}

@@ -73,6 +73,7 @@ type Member struct {
 	config   Config
 	frontend *frontend.Frontend
 	disk     *disk
+	orphans  orphans
 
 	// parcels has those that are not in use. See Deliver.
 	parcels chan *parcel
@@ -127,6 +128,7 @@ func Start(config Config) (_ *Member, err error) {
 		stopped:         make(chan struct{}),
 	}
 	m.seen = map[series]*fastlane.ReplayWindow{}
+	m.orphans.listeningSince = config.Machine.Now()
 	m.overdue = make(chan struct{}, 1)
 	m.disk, err = openDisk(config.Machine, config.Dir, config.Name)
 	if err != nil {

@@ -26,6 +26,11 @@ func (m *Member) RecoveryInfo(ctx context.Context) (leadership.RecoveryInfo, err
 
 // Found begins a new cluster, if every member is present and empty. See leadership.Node.Found.
 func (m *Member) Found(ctx context.Context, origin leadership.Origin) error {
+	if origin.Cluster != 0 && m.ClusterID() == 0 {
+		if err := m.orphans.checkNone(origin.Cluster, m.config.Machine.Now()); err != nil {
+			return err
+		}
+	}
 	return m.call(ctx, func(t leadership.Time) error { return m.node.Found(t, origin) })
 }
 

@@ -2,6 +2,7 @@ package othernodes
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 )
 
 // foundAgain empties the members, and founds a cluster that has the last one's ID, with a floor.
+// That is refused while the storage node calls, so the node is then paused until it is done.
 func foundAgain(t *testing.T, c *cluster.Cluster) {
 	id := labtest.Status(t, c, labtest.Leader(t, c)).Cluster
 	for _, member := range c.Members {
@@ -25,7 +27,15 @@ func foundAgain(t *testing.T, c *cluster.Cluster) {
 	api := adminclient.New(c.Addrs(), c.Dialer())
 	origin := leadership.Origin{Cluster: id, Timestamp: 1 << 30}
 	_, err := api.Init(labtest.Context(t), origin, func(string) {})
-	labtest.Must(t, err)
+	if !strings.Contains(fmt.Sprint(err), "`meridian restore`") {
+		t.Fatalf("beside a running node, the second init ends with %v", err)
+	}
+	c.Stores[0].Freeze()
+	defer c.Stores[0].Thaw()
+	labtest.Await(t, func() error {
+		_, err := api.Init(labtest.Context(t), origin, func(string) {})
+		return err
+	})
 }
 
 func TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed(t *testing.T) {

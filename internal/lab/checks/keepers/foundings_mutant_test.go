@@ -1,0 +1,29 @@
+package keepers
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachGuardAgainstAnotherFoundingIsMissedWhenTakenOut(t *testing.T) {
+	const (
+		member   = "internal/consensus/member"
+		recovery = "internal/recovery"
+	)
+	for _, m := range []struct{ dir, test, file, old, new, says string }{
+		{member, "TestAnIDIsFree", "orphans.go", "o.calls[cluster] = call", "", "between two"},
+		{member, "TestAnIDIsFree", "orphans.go", "now-o.listeningSince < orphansCallWithin",
+			"false", "could have called"},
+		{recovery, "TestARestoreHearsOnly", "nodes.go", "if isOurID &&", "if !isOurID &&",
+			"the founding 78"},
+		{recovery, "TestARecoveryChoosesNoLog", "plan.go", "best != nil && founding !=",
+			"false && founding !=", "goes by either"},
+	} {
+		t.Run(m.says, func(t *testing.T) {
+			t.Parallel()
+			mutant.Mutant{File: m.dir + "/" + m.file, Old: m.old, New: m.new, Says: m.says}.
+				CaughtBy(t, "./"+m.dir, "^"+m.test)
+		})
+	}
+}
