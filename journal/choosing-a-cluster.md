@@ -22,7 +22,7 @@ The third and fourth were only argued.
 
 ## What remains
 
-A process takes another cluster if that answers at one of its addresses, and its own answers at none for 3 s, or refuses at all
+A process [takes another cluster](bugs/lone-address-picks-other-cluster.md) if that answers at one of its addresses, and its own answers at none for 3 s, or refuses at all
 of them after 1 s. What it then sees is just what it would see of its own cluster after a recovery, so no rule in the client can
 tell them apart. That needs the cluster's ID in the process's settings, or a cluster that remembers its former addresses. Separate
 certificate authorities rule it out today.

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -127,6 +128,22 @@ func TestRouterDoesNotStickToAnotherCluster(t *testing.T) { retireASeed(t, true,
 
 // This is the control.
 func TestRouterOutlivesASeedThatStaysEmpty(t *testing.T) { retireASeed(t, false, false) }
+
+func TestAGatewayWhoseClusterIsDownTakesNoOther(t *testing.T) {
+	knownbug.Expect(t, "lone-address-picks-other-cluster", "took the other cluster")
+	own := labtest.Start(t, cluster.Config{Members: 3})
+	other := labtest.Start(t, cluster.Config{Members: 1})
+	seeds := append(other.Addrs(), own.Addrs()...)
+	for _, member := range own.Members {
+		member.Kill()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if gateway, err := client.Dial(ctx, seeds); err == nil {
+		gateway.Close()
+		t.Error("a gateway took the other cluster, which has one of its four addresses")
+	}
+}
 
 // The addresses name two clusters, and the other one answers first. One of the three members is
 // dead, so that neither cluster has most of the addresses until it is started again.
