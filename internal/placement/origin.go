@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
-	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
 // origin is a leader's part in taking over a database. leadership/origin.go has the floors, and
@@ -96,22 +95,6 @@ func (o origin) isAhead(ctx context.Context, highest timestamp.Timestamp) (bool,
 	}
 	now, err := l.member.Timestamp(ctx)
 	return highest > now, l.asNotLeader(ctx, err)
-}
-
-// logLead lowers the record of the clock's lead, as the wall clock catches up. It never raises it,
-// since one slow clock could then move the group's time. The caller holds recordsMu.
-func (o origin) logLead() error {
-	const stepMillis = 1000
-	l := o.leader
-	loggedMillis := leadership.LeadIn(l.record(leadership.LeadKey))
-	_, ceilingMillis := l.member.OracleTime()
-	switch leadMillis := ceilingMillis - oracle.WindowMillis - l.wall().UnixMilli(); {
-	case loggedMillis != 0 && leadMillis < stepMillis:
-		return l.commit(map[string]any{leadership.LeadKey: nil})
-	case loggedMillis != 0 && leadMillis < loggedMillis-stepMillis:
-		return l.commit(map[string]any{leadership.LeadKey: leadMillis})
-	}
-	return nil
 }
 
 // InheritedNodes lists those that were lately refused because an earlier cluster has served them.

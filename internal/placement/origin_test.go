@@ -432,21 +432,3 @@ func TestAnUpgradedClusterTurnsNoNodeAway(t *testing.T) {
 	want(t, "untold data", a.tellData(2, 9, protocol.Node{}), "")
 	want(t, "later data", a.tellData(3, 9, protocol.Node{HighestTimestamp: later}), "")
 }
-
-func TestTheLoggedLeadOnlyFalls(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	a := newEmptyGroup(t).members[0]
-	a.found(leadership.LeadKey, (10 * time.Minute).Milliseconds())
-	loggedAt := func(lead time.Duration) time.Duration {
-		ceiling := time.Duration(time.Now().UnixNano()) + lead + 3*time.Second
-		a.oracleTime.Store(&[2]time.Duration{0, ceiling})
-		time.Sleep(3 * time.Second)
-		logged := time.Duration(leadership.LeadIn(a.Records(""))) * time.Millisecond
-		return logged.Round(time.Minute)
-	}
-	want(t, "leads",
-		[]time.Duration{loggedAt(time.Hour), loggedAt(5 * time.Minute), loggedAt(0)},
-		[]time.Duration{10 * time.Minute, 5 * time.Minute, 0})
-}

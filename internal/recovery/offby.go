@@ -5,7 +5,11 @@ package recovery
 // operator states a time by which the old group had stopped. That is a fact about the past, so it
 // does not go stale while it is typed, or when the command is repeated.
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
 
 const (
 	// maxBehindStoredMillis is how far the stated time may be behind that of a backup, a log, a
@@ -24,16 +28,17 @@ const (
 // The plan starts above it, for the first case. For the second it waits the difference out, since
 // timestamps that are ahead of the true time would make the next operator's true statement unsafe.
 //
-// leadMillis is how far the old group may still have been ahead, since it began above another
-// oracle. It is added both to the clocks and to the stated time.
-func (s Survey) weighOffBy(p *Plan, clockMillis, leadMillis int64) (int64, time.Duration) {
+// first is how far the old group may still have been ahead, since it began above another oracle.
+// It is added to the stated time.
+func (s Survey) weighOffBy(
+	p *Plan, clockMillis int64, first leadership.Lead,
+) (int64, time.Duration) {
 	hint := "Read it from a clock outside the cluster, such as a phone's. If the old " +
 		"group's timestamps were ahead of the true time, add as much"
-	if leadMillis > 0 {
+	if first.AddedTo(p.wallMillis) > p.wallMillis {
 		hint += ", apart from the lead that `meridian init` gave them, which is added for you"
 	}
-	clockMillis = max(clockMillis, p.wallMillis+leadMillis)
-	offByMillis := s.OffByMillis + leadMillis
+	offByMillis := first.AddedTo(s.OffByMillis)
 	storedMillis, storedIn, ifItLies := s.latestStored(p)
 	aheadMillis := offByMillis - max(clockMillis, storedMillis)
 	switch {

@@ -282,7 +282,7 @@ func (s Survey) plan(
 	call.weigh(&e, s.Nodes)
 	s.weighMembers(&p, &e)
 	membersMillis := e.clockMillis
-	if err := s.weighNodes(&p, &e, call); err != nil {
+	if err := s.weighNodes(&p, &e, call, state); err != nil {
 		return Plan{}, err
 	}
 	wallMillis := p.weighClocks(e.walls, call)
@@ -315,10 +315,12 @@ func (s Survey) plan(
 	}
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
+	leadMillis := state.Lead().AddedTo(wallMillis) - wallMillis
 	if !call.missesNoRoll() {
 		var untilOffBy time.Duration
-		state = state.WithFirstLead()
-		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis, leadership.LeadIn(state.Records))
+		leadMillis = withLeads(state, wallMillis) - wallMillis
+		clockMillis = max(clockMillis, withLeads(state, wallMillis))
+		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis, state.FirstLead())
 		p.Wait += untilOffBy + guessWait
 		clockMillis += guessWait.Milliseconds()
 	}
@@ -333,8 +335,10 @@ func (s Survey) plan(
 	}
 	p.Term = e.term
 	p.Timestamp = timestamp.At(floorMillis)
-	p.ID = idFloor(e.id, state.ClockMillis, clockMillis+marginMillis)
+	p.ID = idFloor(state, call.newest, e.id, clockMillis+marginMillis)
 	p.ID = max(p.ID, state.CreptID(clockMillis))
+	// The first leader adds this lead to the wall clocks, so it must be no more than is left.
+	state = state.WithLead(min(leadMillis, clockMillis-wallMillis-p.Wait.Milliseconds()))
 	state.Generation = p.Generation
 	state.Ceiling = p.Timestamp
 	state.ClockMillis = clockMillis
@@ -393,16 +397,25 @@ func waitForClocks(clockMillis, membersMillis, wallMillis int64) time.Duration {
 	return time.Duration(max(added, 0)) * time.Millisecond
 }
 
+// withLeads is the latest that a wall clock's time can be for any generation since this state.
+func withLeads(state leadership.State, wallMillis int64) int64 {
+	return max(state.Lead().AddedTo(wallMillis), state.FirstLead().AddedTo(wallMillis))
+}
+
 // idFloor is above the IDs of every earlier generation, even one that nobody here has heard of.
 //
-// For that it must depend on the time alone. If it were the log's highest ID plus a margin, then
-// each recovery would add a margin, and a later restore from an older backup would start lower than
-// they did. Only if the known IDs have already passed the floor for this time is it worked out from
-// them instead.
-func idFloor(known uint64, knownAtMillis, floorMillis int64) uint64 {
-	byTime := leadership.IDFloorAt(floorMillis)
+// For that it must depend only on the time, and on a lead that all backups share. If it were the
+// log's highest ID plus a margin, then each recovery would add a margin, and a later restore from
+// an older backup would start lower than they did. Only if the known IDs have leapt past that floor
+// since the state is it worked out from them instead.
+func idFloor(state leadership.State, newest roll.Roll, known uint64, floorMillis int64) uint64 {
+	byTime := leadership.IDFloorAt(floorMillis) + state.IDLead()
 	if known < byTime {
 		return byTime
+	}
+	knownAtMillis := state.ClockMillis
+	if known == newest.HorizonID {
+		knownAtMillis = max(knownAtMillis, newest.ClockMillis)
 	}
 	return known + leadership.IDsPerMilli*uint64(floorMillis-knownAtMillis)
 }
@@ -435,12 +448,14 @@ func (s Survey) weighMembers(p *Plan, e *evidence) {
 
 // weighNodes adds what the storage nodes have said to the evidence, as far as it can be believed.
 // It fails if the only nodes that have answered are of another cluster.
-func (s Survey) weighNodes(p *Plan, e *evidence, call rollCall) (foreign error) {
+func (s Survey) weighNodes(
+	p *Plan, e *evidence, call rollCall, state leadership.State,
+) (foreign error) {
 	e.walls = append(e.walls, s.nodeClocks()...)
 	if err := s.checkTwoClocks(e.walls); err != nil {
 		return err
 	}
-	knownMillis := max(e.clockMillis, agreedMillis(e.walls), p.rolledMillis)
+	knownMillis := max(e.clockMillis, withLeads(state, agreedMillis(e.walls)), p.rolledMillis)
 	s.Nodes = s.withoutPlantedWrites(p, call, knownMillis)
 	if err := s.checkWrites(p.Cluster, knownMillis); err != nil {
 		return err

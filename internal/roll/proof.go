@@ -31,6 +31,8 @@ const (
 	stragglerWait = 200 * time.Millisecond
 	// A floor may be behind the keepers' time by skewMillis, which the lead of a ceiling covers.
 	skewMillis = 1000
+	// maxUnconfirmedMillis is how long a leader waits for a time that only the keepers tell.
+	maxUnconfirmedMillis = 60_000
 )
 
 // These tell an operator of rule 3.
@@ -131,7 +133,7 @@ func (p *Publisher) prove(
 		f.hasRegained = true
 		return regained, nil
 	}
-	f.floors = p.lackingFloors(now, state, hasLostRolls, mark.HasLostTime)
+	f.floors = p.lackingFloors(now, state, hasLostRolls, mark)
 	if f.floors != nil {
 		return nil, nil
 	}
@@ -200,40 +202,84 @@ func (p *Publisher) askKeepers(
 //
 // The newest horizon is such a bound, but waiting for it would cost 40 s after every power cut. So
 // the keepers' time will do, if they show no sign of a rollback, or a member has kept time as well.
+//
+// If no member has, the keepers may have been put back too, and their time may be past the horizon.
 func (p *Publisher) lackingFloors(
-	now time.Duration, state leadership.State, hasLostRolls, hasLostTime bool,
+	now time.Duration, state leadership.State, hasLostRolls bool, mark leadership.Unproven,
 ) *leadership.Floors {
 	f := p.proof
+	hasLostTime := mark.HasLostTime
 	floors := leadership.Floors{FromMillis: f.newest.HorizonMillis - oracle.WindowMillis}
 	leastMillis := floors.FromMillis
-	millis, isKnown := p.keepersTime(hasLostRolls || hasLostTime)
+	millis, isKnown := p.keepersTime(state, hasLostRolls || hasLostTime)
 	if isKnown && millis < leastMillis && !(hasLostRolls && hasLostTime) {
 		floors.FromMillis = millis
 		leastMillis = millis - skewMillis
+	}
+	floors.ReachedMillis = f.newest.ClockMillis + (now - f.publishedBy()).Milliseconds()
+	if millis := p.believedTime(state, mark); millis > floors.FromMillis+skewMillis {
+		floors.FromMillis = millis
+		leastMillis = millis - skewMillis
+		floors.ReachedMillis = mark.LatestMillis + (now - f.beganAt).Milliseconds()
 	}
 	isTermLow := p.fence.Term <= max(f.newest.Version.Fence.Term, uint64(leastMillis))
 	floors.NeedsTerm = f.hasRegained || (hasLostRolls && isTermLow)
 	if !floors.NeedsTerm && state.Era.Floor >= oracle.CeilingAbove(0, leastMillis) {
 		return nil
 	}
-	floors.ReachedMillis = f.newest.ClockMillis + (now - f.publishedBy()).Milliseconds()
 	return &floors
 }
 
-// keepersTime is the median of the keepers' times when the proof began. Each has two clocks: its
-// wall clock, and how long it has held the newest roll. The later one counts.
+// believedTime is as much of the keepers' time as may move that of a group which has lost its own.
+//
+// Keepers that are ahead of most members are either fast, or those members are slow and every disk
+// is old. Storage nodes alone must neither move time nor stop it for long. So they are believed as
+// far as the members' clocks allow, and a little more is waited out.
+func (p *Publisher) believedTime(state leadership.State, mark leadership.Unproven) int64 {
+	var times []int64
+	for id := range p.proof.heard {
+		keptMillis, wallMillis := p.clocksOf(id, state)
+		if wallMillis <= keptMillis+skewMillis {
+			wallMillis = 0 // It has held its roll all that time, so its disk was not put back.
+		}
+		times = append(times, wallMillis)
+	}
+	if !mark.HasLostTime || len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	millis := times[(len(times)-1)/2]
+	switch {
+	case millis-state.ClockMillis >= oracle.AbsurdStepMillis:
+		return 0
+	case millis > mark.LatestMillis+maxUnconfirmedMillis:
+		return mark.LatestMillis
+	}
+	return millis
+}
+
+// clocksOf returns what a keeper's two clocks say of the group's time when the proof began: how
+// long it has held the newest roll, and its wall clock.
+func (p *Publisher) clocksOf(id uint64, state leadership.State) (keptMillis, wallMillis int64) {
+	f := p.proof
+	keptMillis = f.newest.ClockMillis
+	if said := f.heard[id]; said.version == f.newest.Version {
+		keptMillis += (f.beganAt - said.storedAt).Milliseconds()
+	}
+	wallMillis = f.beganAt.Milliseconds() + p.contact(id).wallOffsetMillis
+	return keptMillis, state.KeepersLead().AddedTo(wallMillis)
+}
+
+// keepersTime is the median of the keepers' times. Of each one's two clocks, the later counts.
 //
 // Of two wall clocks in the middle, the later counts only if the members' own time is suspect. One
 // fast clock beside a dead keeper would otherwise stop timestamps after every pause.
-func (p *Publisher) keepersTime(isOwnSuspect bool) (millis int64, isKnown bool) {
-	f := p.proof
+func (p *Publisher) keepersTime(
+	state leadership.State, isOwnSuspect bool,
+) (millis int64, isKnown bool) {
 	var times, keptTimes []int64
-	for id, said := range f.heard {
-		keptMillis := f.newest.ClockMillis
-		if said.version == f.newest.Version {
-			keptMillis += (f.beganAt - said.storedAt).Milliseconds()
-		}
-		wallMillis := f.beganAt.Milliseconds() + p.contact(id).wallOffsetMillis
+	for id := range p.proof.heard {
+		keptMillis, wallMillis := p.clocksOf(id, state)
 		times = append(times, max(keptMillis, wallMillis))
 		keptTimes = append(keptTimes, keptMillis)
 	}

@@ -245,20 +245,22 @@ func (p *Publisher) holdersOf(r Roll) (holders []uint64) {
 	return holders
 }
 
-// KeepersClock is the median wall clock, in Unix milliseconds, of the keepers that hold the latest
-// roll. It returns false unless that roll is this leader's, and is settled.
-func (p *Publisher) KeepersClock(now time.Duration, state leadership.State) (int64, bool) {
+// KeepersClocks returns the wall clocks, in Unix milliseconds, of the latest roll's keepers that
+// answer, and how many keepers it counts. There are none until this leader has settled one.
+func (p *Publisher) KeepersClocks(
+	now time.Duration, state leadership.State,
+) (walls []int64, keepers int) {
 	ledger, _ := LedgerIn(state.Records)
-	var offsets []int64
-	for _, id := range p.holdersOf(ledger.Latest) {
-		offsets = append(offsets, p.contact(id).wallOffsetMillis)
+	if !ledger.IsSettled || ledger.Latest.Version.Fence != p.fence {
+		return nil, 0
 	}
-	isRenewed := ledger.IsSettled && ledger.Latest.Version.Fence == p.fence
-	if !isRenewed || len(offsets) == 0 {
-		return 0, false
+	counted := ledger.Latest.Counted()
+	for _, id := range counted {
+		if c := p.contact(id); c.hasAnswered && !c.isFailing {
+			walls = append(walls, now.Milliseconds()+c.wallOffsetMillis)
+		}
 	}
-	slices.Sort(offsets)
-	return now.Milliseconds() + offsets[len(offsets)/2], true
+	return walls, len(counted)
 }
 
 // Failing returns the nodes whose calls have been failing for longer than a roll may take. Their

@@ -12,6 +12,7 @@ with the true time. The second group began below the first one's timestamps.
 **Fix.** The founding record keeps the first lead. A recovery that may lack the latest roll adds that, so its floor depends on the stated time alone. Nor can one leader's fast clock,
 which lowers the logged lead, mislead such a recovery any more.
 
-**Cost.** Even years later, such a recovery puts the timestamps' time ahead by the first lead, which is under an hour, until it has caught up again.
+**Cost.** Such a recovery puts the timestamps' time ahead by the first lead, which is under an hour, until it has caught up again. In 0.3.0 it did so even years later,
+as an independent check of 917675b2, by a model, pointed out. That lead [now fades](../the-clocks-lead.md#retiring-a-lead), and is gone after eight months at most (`TestARestoreLongAfterMovingInBringsNoLeadBack`).
 
 **Test.** `TestALaterBackupIsRestoredAboveAnEarlierOnesLead` in `groupsim`, with a mutant.

@@ -63,7 +63,7 @@ func (s State) CreptID(millis int64) uint64 {
 // takes one for IDs, which costs nothing. The one for timestamps may have to wait for the storage
 // nodes, so it takes a sign that the log could lack ceilings: this process has restarted, or the
 // term is itself a floor that the log has yet to catch up with.
-func (n *Node) takeFloors(restarted bool) {
+func (n *Node) takeFloors(restarted bool, walls []int64) {
 	if n.state.Ceiling == 0 {
 		return
 	}
@@ -75,7 +75,7 @@ func (n *Node) takeFloors(restarted bool) {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
 		n.leading.idFloor = max(IDFloorAt(millis+FloorMarginMillis), n.state.CreptID(millis))
 		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
-		n.markUnproven(restarted && n.knows.floorMillis == 0)
+		n.markUnproven(restarted && n.knows.floorMillis == 0, walls)
 	}
 }
 
@@ -109,7 +109,7 @@ func (n *Node) termFloor(best *evidence, participants Members) uint64 {
 		}
 	}
 	var clock oracle.Clock
-	walls = best.last.withLead(walls)
+	walls = best.last.Lead().addedToEach(walls)
 	clock.Resume(n.Now, best.last.ClockMillis, walls, majorityOf(len(walls)))
 	return uint64(clock.Millis(n.Now) + FloorMarginMillis)
 }

@@ -1,5 +1,7 @@
 package leadership
 
+import "slices"
+
 // An only voter that hears no learner has one wall clock. If that is ahead, believing it moves
 // timestamps into the future for good. But in a cluster with a roll, the keepers have clocks too.
 // So there, a lone wall clock moves the group's time only as far as the keepers' clocks have come.
@@ -32,8 +34,8 @@ func (n *Node) holdLoneClockBack(walls []int64) []int64 {
 
 // resumeClock sets the clock for a term that is about to open.
 func (n *Node) resumeClock(walls []int64) {
+	walls = n.state.Lead().addedToEach(walls)
 	if len(walls) != 1 || n.horizon.current() == nil {
-		walls = n.state.withLead(walls)
 		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.peers.wallMajority(len(walls)))
 		return
 	}
@@ -51,14 +53,29 @@ func (n *Node) steerClock(walls []int64) {
 	if len(walls) == 1 && n.horizon.current() != nil && n.lone.doubtedMillis > 0 {
 		return // Only the keepers or a learner can end the doubt.
 	}
-	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), n.peers.wallMajority(len(walls)))
+	majority := n.peers.wallMajority(len(walls))
+	leadMillis := n.state.Lead().AddedTo(n.WallMillis) - n.WallMillis
+	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), majority, leadMillis)
+	n.leading.leads.measure(&n.state, LeadKey, n.clock, n.Time, walls, majority)
+	if len(walls) >= majority {
+		n.clock.NoteOwnWall(n.Now, n.WallMillis)
+	}
 	n.lone.doubtedMillis = min(n.lone.doubtedMillis, n.clock.SkippedMillis())
 }
 
-// HearKeepersClock tells a leader the Unix time on the keepers that have settled a roll of its own.
-func (n *Node) HearKeepersClock(t Time, millis int64) {
+// HearKeepersClocks tells a leader that has settled a roll of its own the Unix time on some of that
+// roll's keepers, of which there are so many.
+func (n *Node) HearKeepersClocks(t Time, walls []int64, keepers int) {
 	n.advanceTime(t)
+	slices.Sort(walls)
+	millis := walls[len(walls)/2]
 	n.lone.keepersOffsetMillis = millis - n.Now.Milliseconds()
-	n.clock.EndDoubt(n.Now, n.lone.doubtedMillis, min(millis, n.WallMillis))
+	ownMillis := n.state.Lead().AddedTo(n.WallMillis)
+	reachedMillis := min(n.state.KeepersLead().AddedTo(millis), ownMillis)
+	n.clock.EndDoubt(n.Now, n.lone.doubtedMillis, reachedMillis)
+	if n.serving() && !n.clockIsDisputed() {
+		most := majorityOf(keepers)
+		n.leading.leads.measure(&n.state, keepersLeadKey, n.clock, n.Time, walls, most)
+	}
 	n.lone.doubtedMillis = 0
 }

@@ -14,17 +14,14 @@ import (
 // are the ceiling and the allocator of its founding log, and neither ever falls.
 //
 // If the old oracle was ahead of the wall clocks, the group's clock starts ahead too, so that locks
-// and leases go on expiring. It then runs slow until the wall clocks have caught up. Whatever goes
-// by those clocks for lack of a roll must add that lead to them meanwhile, so the log keeps it.
+// and leases go on expiring. It then runs slow until the wall clocks have caught up. lead.go says
+// how floors allow for that meanwhile.
 // journal/moving-in.md has the alternatives.
 
 const (
 	// OriginKey is the key of the Origin. A cluster that release 0.2.0 or an earlier one has
 	// founded lacks that record.
 	OriginKey = "founding/origin"
-	// LeadKey is the key of a number of milliseconds, for as long as the group's clock may be that
-	// far ahead of the wall clocks because of its Origin.
-	LeadKey = "founding/lead-ms"
 	// DeletionsHeldKey exists until an operator has agreed that the rules and the holds are right
 	// (placement/deletions.go). A database that moves in has left those with its old coordinator.
 	DeletionsHeldKey = "placement/deletions-held"
@@ -66,29 +63,13 @@ func OriginIn(records map[string][]byte) (o Origin, found bool) {
 	return o, json.Unmarshal(records[OriginKey], &o) == nil
 }
 
-// LeadIn returns the milliseconds under LeadKey, or 0.
-func LeadIn(records map[string][]byte) (millis int64) {
-	_ = json.Unmarshal(records[LeadKey], &millis) // It is usually missing.
-	return millis
-}
-
-// WithFirstLead takes the lead back to what it was at the founding. Restoring an early backup can
-// bring that much back at any time, and a later backup or log would know nothing of it.
-func (s State) WithFirstLead() State {
+// FirstLead is the lead with which the cluster began. Restoring an early backup can bring that
+// back, and a later backup or log would know nothing of it. It fades only after a month, so that
+// it outlasts the lead of a group that was slow to shed it.
+func (s *State) FirstLead() Lead {
+	const monthMillis = 30 * 24 * 3600 * 1000
 	o, _ := OriginIn(s.Records)
-	if o.LeadMillis == 0 {
-		return s
-	}
-	return s.withRecords(map[string][]byte{LeadKey: encode(o.LeadMillis)})
-}
-
-// withLead returns what some wall clocks say of the group's time.
-func (s State) withLead(walls []int64) (shifted []int64) {
-	leadMillis := LeadIn(s.Records)
-	for _, millis := range walls {
-		shifted = append(shifted, millis+leadMillis)
-	}
-	return shifted
+	return Lead{o.LeadMillis, o.Timestamp.Millis() + monthMillis}
 }
 
 // applyTo returns a founding state that begins at this origin. wallMillis is the time that most of
@@ -115,5 +96,5 @@ func (o Origin) applyTo(s State, wallMillis int64) (State, error) {
 		s.Cluster = o.Cluster
 	}
 	s.IDs = o.ID
-	return s.withRecords(map[string][]byte{OriginKey: encode(o)}).WithFirstLead(), nil
+	return s.withRecords(map[string][]byte{OriginKey: encode(o)}).WithLead(o.LeadMillis), nil
 }

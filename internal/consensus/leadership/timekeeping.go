@@ -22,9 +22,9 @@ import (
 //     not been put back, so those that are ahead are wrong, and it overrules them.
 //  3. A leader that needs b's vote starts above floors (doubt.go and floor.go).
 //
-// A member's kept time leaves out every jump of its monotonic clock, and is never ahead of its wall
-// clock. So a wrong member can move the group's time only if it is needed for a majority, and only
-// by as much as both of its clocks have gained by running fast while it was cut off.
+// A member's kept time leaves out every jump of its monotonic clock, and gains nothing on its wall
+// clock while it is cut off. So a wrong member can move the group's time only if it is needed for a
+// majority, and only by as much as both of its clocks have gained meanwhile.
 //
 // Rule 1 leaves out a follower that has heard b lead within the last second. Frontends cover that
 // case (quorum/putback.go).
@@ -59,14 +59,14 @@ func (n *Node) keptMillis() int64 {
 	if !n.clock.Running() {
 		return 0
 	}
-	return min(n.clock.Millis(n.Now), n.WallMillis)
+	return min(n.clock.Millis(n.Now), n.clock.ByOwnWall(n.WallMillis))
 }
 
 // sleptMillis is how much later the time is if this member's pauses were real, as far as its wall
 // clock confirms them. A jump of both clocks looks the same, so it counts only for floors, and not
 // at all if it would put timestamps far ahead.
 func (n *Node) sleptMillis() int64 {
-	sleptMillis := min(n.clock.SkippedMillis(), n.WallMillis-n.keptMillis())
+	sleptMillis := min(n.clock.SkippedMillis(), n.clock.ByOwnWall(n.WallMillis)-n.keptMillis())
 	if !n.clock.Running() || sleptMillis > maxSleptMillis {
 		return 0
 	}
@@ -111,6 +111,7 @@ func (n *Node) hearLeadersClock(p *peer, m Message) {
 			n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 			m.ClockMillis += n.ageOfReading(m.Header, roundTrip)
 			n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
+			n.clock.NoteOwnWall(n.Now, n.WallMillis)
 		}
 		n.inheritDeadline(m)
 	}

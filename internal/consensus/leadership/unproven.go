@@ -18,6 +18,8 @@ const UnprovenKey = "roll/unproven"
 type Unproven struct {
 	// HasLostTime says that no member had kept the time, so that the floors rest on wall clocks.
 	HasLostTime bool `json:"has_lost_time,omitempty"`
+	// LatestMillis is then the latest time that the members' wall clocks allow for.
+	LatestMillis int64 `json:"latest_ms,omitempty"`
 	// IsOutdated says that the keepers have shown a change which the log lacks.
 	IsOutdated bool `json:"is_outdated,omitempty"`
 	// Matched is the position of a roll that the log has lost, and that had no other decisions.
@@ -38,12 +40,13 @@ func UnprovenIn(records map[string][]byte) (mark Unproven, found bool) {
 func (s *State) isUnproven() bool { return s.Records[UnprovenKey] != nil }
 
 // markUnproven has this term's first ceiling carry the mark.
-func (n *Node) markUnproven(hasLostTime bool) {
+func (n *Node) markUnproven(hasLostTime bool, walls []int64) {
 	if n.horizon.current() == nil {
 		return
 	}
 	mark, _ := UnprovenIn(n.state.Records)
 	mark.HasLostTime = mark.HasLostTime || hasLostTime
+	mark.LatestMillis = max(mark.LatestMillis, n.state.latestMillis(walls))
 	n.leading.firstRecords = map[string][]byte{UnprovenKey: encode(mark)}
 }
 
@@ -62,7 +65,8 @@ func (f Floors) ID() uint64 { return IDFloorAt(f.FromMillis + FloorMarginMillis)
 // RaiseFloors may do nothing yet. The shell repeats it until the log shows those floors.
 func (n *Node) RaiseFloors(t Time, f Floors) {
 	n.advanceTime(t)
-	hasCome := max(n.clock.Millis(n.Now), n.WallMillis, f.ReachedMillis) >= f.FromMillis
+	wallMillis := n.state.Lead().AddedTo(n.WallMillis)
+	hasCome := max(n.clock.Millis(n.Now), wallMillis, f.ReachedMillis) >= f.FromMillis
 	if !hasCome || !n.serving() || n.changingEra() || n.changingMembers() {
 		return
 	}

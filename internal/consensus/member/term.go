@@ -299,10 +299,10 @@ func (t *Term) RaiseFloors(ctx context.Context, floors leadership.Floors) error 
 	})
 }
 
-// HearKeepersClock is that of leadership.Node. It does nothing if the context has ended.
-func (t *Term) HearKeepersClock(ctx context.Context, millis int64) {
+// HearKeepersClocks is that of leadership.Node. It does nothing if the context has ended.
+func (t *Term) HearKeepersClocks(ctx context.Context, walls []int64, keepers int) {
 	_ = t.member.call(ctx, func(now leadership.Time) error {
-		t.member.node.HearKeepersClock(now, millis)
+		t.member.node.HearKeepersClocks(now, walls, keepers)
 		return nil
 	})
 }

@@ -112,9 +112,9 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 			if commit[leadership.UnprovenKey] != nil && p.isOutdated() {
 				slog.Error("the group does not serve", "why", placement.ErrOutdated)
 			}
-			millis, known := publisher.KeepersClock(p.dialer.Machine.Now(), p.member.State())
-			if known {
-				term.HearKeepersClock(ctx, millis)
+			walls, keepers := publisher.KeepersClocks(p.dialer.Machine.Now(), p.member.State())
+			if len(walls) > 0 {
+				term.HearKeepersClocks(ctx, walls, keepers)
 			}
 			continue
 		}

@@ -78,7 +78,7 @@ func TestTheClockBelievesAMajorityThatInsists(t *testing.T) {
 	c.Resume(0, start, []int64{start, start, start + hour}, 2)
 	ahead := func(now time.Duration, step int64) int64 {
 		wall := start + now.Milliseconds()
-		c.Steer(now, []int64{wall, wall + step, wall + step}, 2)
+		c.Steer(now, []int64{wall, wall + step, wall + step}, 2, 0)
 		return c.Millis(now) - wall
 	}
 	for _, step := range []struct {
@@ -87,7 +87,7 @@ func TestTheClockBelievesAMajorityThatInsists(t *testing.T) {
 	}{
 		{time.Second, 500, 500},
 		{time.Minute, hour, 500},
-		{10 * time.Minute, 2 * absurdStepMillis, 500},
+		{10 * time.Minute, 2 * AbsurdStepMillis, 500},
 		{11 * time.Minute, hour, hour},
 		{20 * time.Minute, 0, hour - 1},
 	} {

@@ -114,8 +114,8 @@ func (p *pusher) step() {
 		}
 	}
 	if p.pending != nil {
-		if millis, known := p.publisher.KeepersClock(m.monotonic(), state); known {
-			m.Do(func(n *leadership.Node, t leadership.Time) { n.HearKeepersClock(t, millis) })
+		if walls, of := p.publisher.KeepersClocks(m.monotonic(), state); len(walls) > 0 {
+			m.Do(func(n *leadership.Node, t leadership.Time) { n.HearKeepersClocks(t, walls, of) })
 		}
 	}
 	contents, err := p.reader.Read(state)

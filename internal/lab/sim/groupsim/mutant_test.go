@@ -39,8 +39,8 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				New:  "if false {",
 			}, {
 				File: leadership + "origin.go",
-				Old:  "if o.LeadMillis == 0 {",
-				New:  "if true {",
+				Old:  ".WithLead(o.LeadMillis)",
+				New:  "",
 			}},
 			"TestAClusterBeginsAboveItsFloorAndKeepsTime",
 			"P1|from where they should be",
@@ -65,9 +65,9 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		},
 		"forgetting the lead of the old oracle": {
 			[]mutant.Edit{{
-				File: leadership + "origin.go",
-				Old:  "millis+leadMillis)",
-				New:  "millis+0*leadMillis)",
+				File: leadership + "lead.go",
+				Old:  "shifted, l.AddedTo(millis))",
+				New:  "shifted, millis)",
 			}},
 			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/old_disks",
 			"P1",
@@ -75,17 +75,21 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		"recovering without the lead of the old oracle": {
 			[]mutant.Edit{{
 				File: "internal/recovery/plan.go",
-				Old:  "leadership.LeadIn(state.Records)",
-				New:  "0",
+				Old:  "clockMillis, state.FirstLead())",
+				New:  "clockMillis, leadership.Lead{})",
+			}, {
+				File: "internal/recovery/plan.go",
+				Old:  "max(clockMillis, withLeads(state, wallMillis))",
+				New:  "max(clockMillis, wallMillis)",
 			}},
 			"TestTimestampsThatAreAheadOfTheClocksDoNotRepeat/recover",
 			"P1|give a later time",
 		},
 		"recovering with only the lead that was left": {
 			[]mutant.Edit{{
-				File: "internal/recovery/plan.go",
-				Old:  "state = state.WithFirstLead()",
-				New:  "",
+				File: leadership + "origin.go",
+				Old:  "Lead{o.LeadMillis, o.Timestamp.Millis() + monthMillis}",
+				New:  "Lead{s.Lead().millis, o.Timestamp.Millis() + monthMillis}",
 			}},
 			"TestALaterBackupIsRestoredAboveAnEarlierOnesLead",
 			"P1",

@@ -115,7 +115,7 @@ func TestALaterBackupIsRestoredAboveAnEarlierOnesLead(t *testing.T) {
 		s.Run(time.Second)
 		late := a.node.State()
 		late.Records = maps.Clone(late.Records)
-		delete(late.Records, leadership.LeadKey) // Placement does so, and is not simulated here.
+		delete(late.Records, leadership.LeadKey) // The leader's next ceiling may have yet to do so.
 		for _, backup := range []leadership.State{early, late} {
 			for _, m := range s.Members {
 				m.PutBackDisk(leadership.Log{})
