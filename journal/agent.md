@@ -124,7 +124,7 @@ of the program's file are mapped too. Those pages are shared and can be dropped.
 
 - **Python's first design wrote under the session's lock.** A write gives up the interpreter, so all threads queued behind it: the median at the large load was 19 to 28 ms.
   We guessed that a smaller window would help, by batching more. Windows of 2 and 4 changed nothing beyond the noise. One thread writing for all gave 12 to 14 ms.
-- That lock also [deadlocked with finalizers](bugs/python-finalizer-deadlock.md). Callers now never wait for it, which mends both.
+- That lock also [deadlocked with finalizers](bugs/python-finalizer-deadlock.md). Callers then queued their changes for whoever had it, until [one thread came to own the session](one-owner.md).
 - An agent whose certificate was revoked kept its callers waiting, and logged nothing. It now logs each outage. The Go client had kept that
   reason only until `Dial` returned, and now has it in `Stats().TurnedAway`.
 - A scan of PD's from the empty key never ended, since an empty *start* was compared as an empty *end*. Its first test found that.

@@ -47,6 +47,8 @@ impl fmt::Display for Error {
 impl std::error::Error for Error {}
 
 /// A connection to the agent. Clones share it, and it closes with the last of them.
+///
+/// The child of a fork gets a connection of its own at its first call.
 #[derive(Clone)]
 pub struct Client {
     owner: Arc<Owner>,
@@ -58,7 +60,7 @@ struct Owner(Arc<Session>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.0.close();
+        self.0.of_this_process().close();
     }
 }
 
@@ -94,7 +96,7 @@ impl Client {
 
     /// Is [`timestamps`](Self::timestamps) without the wait, and gives the first. It asks at once.
     pub fn request_timestamps(&self, count: u32) -> Pending<u64> {
-        Pending::new(self, |slot| self.session().ask(count, slot))
+        Pending::new(self, |session, slot| session.ask(count, slot))
     }
 
     /// Returns the route to a key, usually from the agent's cache.
@@ -132,35 +134,45 @@ impl Client {
 
     /// Asks garbage collection to spare the snapshot at a timestamp, until the result is dropped.
     pub fn hold(&self, timestamp: u64) -> Hold {
-        self.session().hold(timestamp);
-        Hold { client: self.clone(), timestamp }
+        let session = self.session();
+        session.hold(timestamp);
+        Hold { client: self.clone(), session, timestamp }
     }
 
     fn look_up(&self, position: &[u8], failed: Option<&Route>) -> Pending<Route> {
-        Pending::new(self, |slot| self.session().look_up(wire::lookup(position, failed)?, slot))
+        Pending::new(self, |session, slot| session.look_up(wire::lookup(position, failed)?, slot))
     }
 
-    fn session(&self) -> &Session {
-        &self.owner.0
+    fn session(&self) -> Arc<Session> {
+        self.owner.0.of_this_process()
     }
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Client").field(&self.session().path).finish()
+        f.debug_tuple("Client").field(&self.owner.0.path).finish()
     }
 }
 
-/// Keeps the versions that a snapshot can see, until it is dropped.
-#[derive(Debug)]
+/// Keeps the versions that a snapshot can see, until it is dropped. In the child of a fork, the
+/// parent's holds hold nothing, and dropping them does nothing.
 #[must_use = "the hold ends when this is dropped"]
 pub struct Hold {
     client: Client,
+    session: Arc<Session>,
     timestamp: u64,
+}
+
+impl fmt::Debug for Hold {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Hold").field(&self.client).field(&self.timestamp).finish()
+    }
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.client.session().release(self.timestamp);
+        if !self.session.is_inherited() {
+            self.session.release(self.timestamp);
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! The two ends of a call that has yet to be answered.
 
 use std::future::Future;
+use std::panic::{self, AssertUnwindSafe};
 use std::pin::Pin;
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
 
+use crate::session::Session;
 use crate::{Client, Error};
 
 /// Where the session puts a call's outcome.
@@ -27,7 +29,8 @@ impl<T> Slot<T> {
         drop(state);
         self.filled.notify_one();
         if let Some(waker) = waker {
-            waker.wake();
+            // A waker's panic must not end the session's thread. The hook has printed it.
+            let _ = panic::catch_unwind(AssertUnwindSafe(|| waker.wake()));
         }
     }
 }
@@ -36,6 +39,7 @@ impl<T> Slot<T> {
 #[must_use = "dropping this withdraws the call"]
 pub struct Pending<T> {
     client: Client,
+    session: Arc<Session>,
     slot: Arc<Slot<T>>,
     /// The call's number in the session, until it has been answered.
     call: Option<u64>,
@@ -44,16 +48,26 @@ pub struct Pending<T> {
 impl<T> Pending<T> {
     pub(crate) fn new(
         client: &Client,
-        begin: impl FnOnce(Arc<Slot<T>>) -> Result<u64, Error>,
+        begin: impl FnOnce(&Arc<Session>, Arc<Slot<T>>) -> Result<u64, Error>,
     ) -> Self {
         let state = Mutex::new(State { outcome: None, waker: None });
         let slot = Arc::new(Slot { state, filled: Condvar::new() });
-        let call = begin(slot.clone()).map_err(|error| slot.fill(Err(error))).ok();
-        Self { client: client.clone(), slot, call }
+        let session = client.session();
+        let call = begin(&session, slot.clone()).map_err(|error| slot.fill(Err(error))).ok();
+        Self { client: client.clone(), session, slot, call }
+    }
+
+    /// The outcome belongs to the process that has made the call, even if it came before a fork.
+    fn check_process(&self) -> Result<(), Error> {
+        if self.session.is_inherited() {
+            return Err(Error::Refused("this call was made before a fork: make it again".into()));
+        }
+        Ok(())
     }
 
     /// Blocks the thread, for up to the client's timeout.
     pub fn wait(mut self) -> Result<T, Error> {
+        self.check_process()?;
         let timeout = self.client.timeout;
         let state = self.slot.state.lock().unwrap();
         let waited =
@@ -62,7 +76,7 @@ impl<T> Pending<T> {
         if outcome.is_some() {
             self.call = None;
         }
-        outcome.unwrap_or_else(|| Err(self.client.session().timed_out(timeout)))
+        outcome.unwrap_or_else(|| Err(self.session.timed_out(timeout)))
     }
 }
 
@@ -71,6 +85,7 @@ impl<T> Future for Pending<T> {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let pending = self.get_mut();
+        pending.check_process()?;
         let mut state = pending.slot.state.lock().unwrap();
         match state.outcome.take() {
             Some(outcome) => {
@@ -87,11 +102,14 @@ impl<T> Future for Pending<T> {
 
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
+        if self.session.is_inherited() {
+            return;
+        }
         // The session may drop the slot under its lock, where a waker's destructor must not run.
         let waker = self.slot.state.lock().unwrap().waker.take();
         drop(waker);
         if let Some(call) = self.call {
-            self.client.session().withdraw(call);
+            self.session.withdraw(call);
         }
     }
 }

@@ -3,15 +3,20 @@
 //! Callers write their own requests, and one thread connects and reads. An Answer goes only to the
 //! calls that were in its Ask, which keeps Meridian's promise on the order of timestamps. The agent
 //! has no state, so whatever is open when a connection ends is simply sent again on the next.
+//!
+//! A session belongs to the process that has made it. In the child of a fork, a write would be
+//! answered to the parent, and any lock may be taken for good. So the child touches neither, and
+//! makes a session of its own.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufReader, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
-use std::{mem, thread};
+use std::{mem, process, thread};
 
 use crate::pending::Slot;
 use crate::wire::{self, Frame, Route};
@@ -27,7 +32,19 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 
 pub(crate) struct Session {
     pub(crate) path: PathBuf,
+    process: u32,
+    /// The session of a forked child. The parent never writes this, so a fork cannot leave it locked.
+    successor: RwLock<Option<Arc<Session>>>,
+    history: Arc<History>,
     state: Mutex<State>,
+}
+
+/// What a client has received, by which it judges later answers. A forked child inherits it.
+#[derive(Default)]
+struct History {
+    /// It is 0 until the first Welcome.
+    cluster: AtomicU64,
+    highest: AtomicU64,
 }
 
 struct TimestampCall {
@@ -51,13 +68,13 @@ struct Lookup {
 /// Calls and Asks are numbered from one counter, and a lookup's number is also its serial.
 #[derive(Default)]
 struct State {
+    history: Arc<History>,
+    has_thread: bool,
     stream: Option<UnixStream>,
     is_up: bool,
     is_closed: bool,
     /// What a call that times out was waiting for.
     trouble: String,
-    cluster: Option<u64>,
-    highest: u64,
     last_number: u64,
     // These two have yet to be sent, and the next two are open.
     gathered: BTreeMap<u64, TimestampCall>,
@@ -72,20 +89,46 @@ struct State {
 
 impl Session {
     pub(crate) fn start(path: PathBuf) -> Arc<Self> {
-        let state = State { trouble: "it has not answered".into(), ..State::default() };
-        let session = Arc::new(Self { path, state: Mutex::new(state) });
-        let running = session.clone();
-        let thread = thread::Builder::new().name("meridian".into());
-        thread.spawn(move || running.run()).expect("cannot start a thread");
+        let session = Self::new(path, Arc::default());
+        drop(session.lock_with_thread()); // If this fails, the first call tries again.
         session
     }
 
-    pub(crate) fn ask(&self, count: u32, slot: Arc<Slot<u64>>) -> Result<u64, Error> {
+    fn new(path: PathBuf, history: Arc<History>) -> Arc<Self> {
+        let trouble = "it has not answered".into();
+        let state = Mutex::new(State { history: history.clone(), trouble, ..State::default() });
+        Arc::new(Self {
+            path,
+            process: process::id(),
+            successor: RwLock::default(),
+            history,
+            state,
+        })
+    }
+
+    /// Returns this process's session, which is the last, since an ancestor's ID can be used again.
+    pub(crate) fn of_this_process(self: &Arc<Self>) -> Arc<Self> {
+        if let Some(successor) = &*self.successor.read().unwrap() {
+            return successor.of_this_process();
+        }
+        if !self.is_inherited() {
+            return self.clone();
+        }
+        let own = Self::new(self.path.clone(), self.history.clone());
+        self.successor.write().unwrap().get_or_insert(own).clone()
+    }
+
+    /// Says whether this is a copy, in the child of a fork.
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.process != process::id()
+    }
+
+    pub(crate) fn ask(self: &Arc<Self>, count: u32, slot: Arc<Slot<u64>>) -> Result<u64, Error> {
         if !(1..=MAX_COUNT).contains(&count) {
             let why = format!("ask for 1 to {MAX_COUNT} timestamps, not {count}");
             return Err(Error::BadInput(why));
         }
-        let mut state = self.lock();
+        let mut state = self.lock_with_thread()?;
         let call = state.admit()?;
         state.gathered.insert(call, TimestampCall { count, slot });
         state.flush();
@@ -93,11 +136,11 @@ impl Session {
     }
 
     pub(crate) fn look_up(
-        &self,
+        self: &Arc<Self>,
         (kind, body): (u8, Vec<u8>),
         slot: Arc<Slot<Route>>,
     ) -> Result<u64, Error> {
-        let mut state = self.lock();
+        let mut state = self.lock_with_thread()?;
         let call = state.admit()?;
         state.queued.insert(call, Lookup { kind, body, outcome: Vec::new(), slot });
         state.flush();
@@ -115,7 +158,8 @@ impl Session {
         }
     }
 
-    pub(crate) fn hold(&self, timestamp: u64) {
+    pub(crate) fn hold(self: &Arc<Self>, timestamp: u64) {
+        drop(self.lock_with_thread()); // If this fails, the next call reports the hold.
         let mut state = self.lock();
         *state.holds.entry(timestamp).or_default() += 1;
         state.flush();
@@ -143,6 +187,19 @@ impl Session {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    /// Starts the session's thread if it has none. A process can lack threads for a while.
+    fn lock_with_thread(self: &Arc<Self>) -> Result<MutexGuard<'_, State>, Error> {
+        let mut state = self.lock();
+        if !state.has_thread {
+            let running = self.clone();
+            let started =
+                thread::Builder::new().name("meridian".into()).spawn(move || running.run());
+            started.map_err(|why| Error::Refused(format!("cannot start a thread: {why}")))?;
+            state.has_thread = true;
+        }
+        Ok(state)
     }
 
     fn run(&self) {
@@ -196,7 +253,7 @@ impl Session {
             Some(ask) => ask,
             None => return,
         };
-        state.highest = state.highest.max(last);
+        self.history.highest.fetch_max(last, Relaxed);
         drop(state);
         let total: u64 = calls.iter().map(|(_, call)| u64::from(call.count)).sum();
         let first = last.saturating_sub(total - 1);
@@ -221,7 +278,7 @@ impl Session {
                 state.lookups.insert(serial, lookup);
                 return;
             }
-            let cluster = state.cluster.unwrap_or_default();
+            let cluster = self.history.cluster.load(Relaxed);
             drop(state);
             lookup.slot.fill(wire::route(cluster, &lookup.outcome));
         }
@@ -253,12 +310,13 @@ impl State {
     }
 
     fn welcome(&mut self, cluster: u64) -> io::Result<()> {
-        let ours = *self.cluster.get_or_insert(cluster);
-        if ours != cluster {
+        let ours = self.history.cluster.load(Relaxed);
+        if ours != 0 && ours != cluster {
             return Err(wire::refusal(format!(
                 "the agent now serves cluster {cluster}, not {ours}: check its --addr"
             )));
         }
+        self.history.cluster.store(cluster, Relaxed);
         self.is_up = true;
         self.trouble = "the cluster has not answered it: see `meridian status`".into();
         Ok(())
@@ -297,7 +355,7 @@ impl State {
             calls.push(pop_first(&mut self.gathered));
         }
         let serial = self.next_number();
-        self.asks.insert(serial, Ask { calls, floor: self.highest });
+        self.asks.insert(serial, Ask { calls, floor: self.history.highest.load(Relaxed) });
         wire::push_frame(frames, wire::ASK, serial, &total.to_le_bytes());
     }
 

@@ -1,33 +1,30 @@
-"""The calls that wait, and the connection that serves them.
+"""The calls that wait, the holds, and the one thread that serves them.
 
-Callers write their own requests, and one thread connects and reads. An Answer goes only to the
-calls that were in its Ask, which keeps Meridian's promise on the order of timestamps. The agent has
-no state, so whatever is open when a connection ends is simply sent again on the next.
+A caller's thread cannot be trusted with any of that state. A signal handler can raise there between
+any two steps, a finalizer can enter the client again, and a fork can copy it. So a caller only puts
+its call into an inbox, which is one atomic step, and wakes the session's thread. That thread alone
+has the connection. The child of a fork has no such thread, so it cannot touch the parent's
+connection, even if nothing has told it of the fork.
 
-A caller never waits for the lock. It queues its change, and whoever has the lock makes it (flat
-combining). A finalizer or a signal handler can release a hold at any moment, also on a thread that
-has the lock. And a write gives up the interpreter, so all threads would otherwise queue behind it.
+The thread keeps each call until it has been answered. Whatever goes wrong, it discards the
+connection with all that was said on it, and begins again from those calls.
 """
 
 from __future__ import annotations
 
+import _thread
 import contextlib
-import itertools
-import socket
+import os
 import threading
 import time
 from collections import deque
-from concurrent.futures import Future, InvalidStateError
-from typing import Callable, Iterator
 
 from . import _wire as wire
-from ._wire import MeridianError, WentBack
+from ._calls import Call, Outcome, Snapshot
+from ._connection import Bell, Connection, Forked
+from ._exchange import Exchange, History
+from ._wire import MeridianError
 
-# These bound what is open at the agent, so that it all fits into the socket's buffer and a write
-# never has to block. Further calls gather here, and those for timestamps then share one Ask.
-MAX_ASKS = 32
-MAX_LOOKUPS = 32
-MAX_LOOKUP_BYTES = 32 << 10
 MAX_WAITING = 1 << 17
 RECONNECT_SECONDS = 0.005
 
@@ -35,268 +32,164 @@ _CLOSED = "the client is closed"
 
 
 class Session:
-    def __init__(self, path: str) -> None:
-        self.path = path
+    def __init__(self, path: str, history: History) -> None:
+        self.process = os.getpid()
         self.trouble = "it has not answered"
-        self._lock = threading.Lock()
-        self._changes: deque[Callable[[], None]] = deque()
-        self._thread: threading.Thread | None = None
-        self._socket: socket.socket | None = None
-        self._is_up = False
+        """What a call that times out was waiting for."""
+        self._path = path
+        self._history = history
+        self._inbox: deque[Call | Snapshot] = deque()
         self._is_closed = False
-        self._cluster: int | None = None
-        self._highest = 0
-        self._serials = itertools.count(1)
-        # These have yet to be sent: each call's count, and each lookup's kind and body.
-        self._gathered: dict[Future, int] = {}
-        self._queued: dict[Future, tuple[int, bytes]] = {}
-        # These are open, by serial. An Ask has its calls, and the highest timestamp before it.
-        self._asks: dict[int, tuple[dict[Future, int], int]] = {}
-        self._lookups: dict[int, tuple[Future, tuple[int, bytes], bytearray]] = {}
-        self._cancels: list[int] = []
-        self._holds: dict[object, int] = {}
-        self._oldest = 0
-        self._reported = 0
-        self._is_checking = False
+        # The session's thread has this lock for as long as it runs, and changes all the rest.
+        self._ownership = threading.Lock()
+        self._owner: int | None = None
+        self._connection: Connection | None = None
+        self._bell: Bell | None = None  # It is set while the thread sleeps.
+        self._calls: dict[Call, None] = {}  # It keeps their order.
+        self._snapshots: set[Snapshot] = set()
+        self._oldest: int | None = 0  # None means that it has to be found again.
 
-    def ask(self, count: int) -> Future:
-        return self._add(self._gathered, count)
-
-    def look_up(self, request: tuple[int, bytes]) -> Future:
-        return self._add(self._queued, request)
-
-    def hold(self, holder: object, timestamp: int) -> None:
-        def change() -> None:
-            self._holds[holder] = timestamp
-            self._oldest = min(self._oldest or timestamp, timestamp)
-
+    def submit(self, item: Call | Snapshot) -> None:
         if self._is_closed:
             raise MeridianError(_CLOSED)
-        self._post(change)
+        is_full = isinstance(item, Call) and len(self._calls) + len(self._inbox) >= MAX_WAITING
+        if not is_full:
+            self._inbox.append(item)
+        if not self._wake():
+            raise MeridianError("this process cannot start the client's thread: see its limits")
+        if is_full:
+            raise MeridianError("too many calls are waiting: is the agent or the cluster down?")
 
-    def release(self, holder: object) -> None:
-        def change() -> None:
-            if self._holds.pop(holder, None) == self._oldest:
-                self._oldest = min(self._holds.values(), default=0)
-
-        self._post(change)
+    def withdraw(self, item: Call | Snapshot) -> None:
+        item.is_wanted = False
+        if self.process == os.getpid() and not self._is_closed:
+            self._inbox.append(item)
+            self._wake()
 
     def close(self) -> None:
         self._is_closed = True
-        self._post(self._drop)
+        self._wake()
 
-    def after_fork(self) -> Session:
-        """Returns the child's session. On one connection, each could take the other's answer."""
-        if self._socket:
-            # The parent's reader has a file on this socket, which would keep it open here.
-            socket.close(self._socket.detach())
-        child = Session(self.path)
-        child._cluster = self._cluster
-        child._highest = self._highest
-        child._is_closed = self._is_closed
-        return child
+    def is_own_thread(self) -> bool:
+        return self._owner == threading.get_ident()
 
-    def _add(self, waiting: dict, request: object) -> Future:
-        if len(waiting) + len(self._changes) >= MAX_WAITING:
-            raise MeridianError("too many calls are waiting: is the agent or the cluster down?")
-        call: Future = Future()
-        call.add_done_callback(self._withdraw)
-        self._post(lambda: waiting.update({call: request}))
-        if self._is_closed:  # The reader may have failed the waiting calls already.
-            call.cancel()
-            raise MeridianError(_CLOSED)
-        return call
+    def disown(self) -> None:
+        """Keeps the child of a fork from holding the parent's connection open."""
+        if connection := self._connection:
+            connection.disown()
 
-    def _withdraw(self, call: Future) -> None:
-        def change() -> None:
-            self._gathered.pop(call, None)
-            self._queued.pop(call, None)
-            self._cancels += [serial for serial, (c, _, _) in self._lookups.items() if c is call]
-
-        if call.cancelled():
-            self._post(change)
-
-    def _post(self, change: Callable[[], None]) -> None:
-        self._changes.append(change)
-        self._drain()
-
-    def _drain(self) -> None:
-        while self._changes and self._lock.acquire(blocking=False):
+    def _wake(self) -> bool:
+        """Returns False if the session has no thread, and none can be started."""
+        if bell := self._bell:
+            bell.ring()
+        elif not self._ownership.locked():
             try:
-                self._apply_changes()
-                self._flush()
-            finally:
-                self._lock.release()
+                # This is one step, whereas Thread.start can be interrupted with a lock taken.
+                _thread.start_new_thread(self._run, ())
+            except RuntimeError:
+                return False
+        return True
 
-    @contextlib.contextmanager
-    def _locked(self) -> Iterator[None]:
-        """Waits for the lock, which only the reader may do."""
-        try:
-            with self._lock:
-                self._apply_changes()
-                yield
-                self._flush()
-        finally:
-            self._drain()
-
-    # The methods from here to _run need the lock.
-
-    def _apply_changes(self) -> None:
-        while self._changes:
-            self._changes.popleft()()
-        if not self._thread and not self._is_closed:
-            self._thread = threading.Thread(target=self._run, name="meridian", daemon=True)
-            self._thread.start()
-
-    def _flush(self) -> None:
-        if not self._is_up:
-            return
-        frames = b""
-        while self._cancels:
-            frames += wire.frame(wire.CANCEL, self._cancels.pop())
-        if self._oldest != self._reported and not self._is_checking:
-            self._reported = self._oldest
-            self._is_checking = True
-            frames += wire.frame(wire.CHECK, self._oldest)
-        while self._gathered and len(self._asks) < MAX_ASKS:
-            frames += self._next_ask()
-        while self._queued and self._has_room_for_lookup():
-            call = next(iter(self._queued))
-            kind, body = request = self._queued.pop(call)
-            serial = next(self._serials)
-            self._lookups[serial] = (call, request, bytearray())
-            frames += wire.frame(kind, serial, body)
-        if frames and not self._send(frames):
-            self._drop()
-
-    def _send(self, frames: bytes) -> bool:
-        assert self._socket
-        try:
-            sent = self._socket.send(frames, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        except OSError:
-            return False
-        return sent == len(frames)
-
-    def _next_ask(self) -> bytes:
-        calls = {}
-        total = 0
-        for call, count in self._gathered.items():
-            if total + count > wire.MAX_COUNT:
-                break
-            calls[call] = count
-            total += count
-        for call in calls:
-            del self._gathered[call]
-        serial = next(self._serials)
-        self._asks[serial] = (calls, self._highest)
-        return wire.frame(wire.ASK, serial, total.to_bytes(4, "little"))
-
-    def _has_room_for_lookup(self) -> bool:
-        open_bytes = sum(len(body) for _, (_, body), _ in self._lookups.values())
-        return len(self._lookups) < MAX_LOOKUPS and open_bytes < MAX_LOOKUP_BYTES
-
-    def _drop(self) -> None:
-        """Ends the connection, and so wakes its reader."""
-        self._is_up = False
-        if self._socket:
-            with contextlib.suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
-
-    def _take_back(self) -> None:
-        """Makes all that was open wait to be sent again."""
-        self._is_up = self._is_checking = False
-        self._reported = 0
-        for calls, _ in self._asks.values():
-            self._gathered.update((call, n) for call, n in calls.items() if not call.done())
-        self._queued.update((call, r) for call, r, _ in self._lookups.values() if not call.done())
-        self._asks.clear()
-        self._lookups.clear()
-        self._cancels.clear()
+    # The rest runs on the session's thread.
 
     def _run(self) -> None:
-        while not self._is_closed:
-            with socket.socket(socket.AF_UNIX) as connection:
-                try:
-                    self._serve(connection)
-                except OSError as error:
-                    self.trouble = f"{error}: is `meridian agent` running?"
-                except MeridianError as error:
-                    self._fail_all(MeridianError(f"{self.path}: {error}"))
-                with self._locked():
-                    self._socket = None
-                    self._take_back()
-            time.sleep(RECONNECT_SECONDS)
-        self._fail_all(MeridianError(_CLOSED))
-
-    def _serve(self, connection: socket.socket) -> None:
-        connection.settimeout(None)  # The program may have set a default.
-        connection.connect(self.path)
-        with self._locked():
-            if self._is_closed:
-                return
-            self._socket = connection
-        self.trouble = "it has not reached the cluster yet: see its log"
-        # An agent that refuses us may have closed its end already. Its reason can still be read.
-        with contextlib.suppress(BrokenPipeError):
-            connection.sendall(wire.OPENING, socket.MSG_NOSIGNAL)
-        with connection.makefile("rb") as stream:
-            while True:
-                frame = wire.read_frame(stream)
-                with self._locked():
-                    outcomes = self._take(*frame)
-                _settle(outcomes)
-
-    def _take(self, kind: int, serial: int, body: bytes) -> list[tuple[Future, object]]:
-        if kind == wire.ANSWER and serial in self._asks:
-            last = wire.number(body)
-            return self._deal(last, *self._asks.pop(serial))
-        if kind == wire.RESULT and serial in self._lookups:
-            call, _, outcome = self._lookups[serial]
-            outcome += body[1:]
-            if body[:1] == b"\1":
-                route = wire.route(self._cluster or 0, bytes(outcome))
-                del self._lookups[serial]
-                return [(call, route)]
-        elif kind == wire.ROSTER:
-            self._is_checking = False
-        elif kind == wire.WELCOME:
-            self._welcome(wire.number(body))
-        elif kind == wire.GOODBYE:
-            raise MeridianError(body.decode(errors="replace"))
-        return []
-
-    def _welcome(self, cluster: int) -> None:
-        if self._cluster not in (None, cluster):
-            raise MeridianError(f"the agent now serves cluster {cluster}, not {self._cluster}: "
-                                "check its --addr")
-        self._cluster = cluster
-        self._is_up = True
-        self.trouble = "the cluster has not answered it: see `meridian status`"
-
-    def _deal(self, last: int, calls: dict[Future, int], floor: int) -> list[tuple[Future, object]]:
-        first = last - sum(calls.values()) + 1
-        if first <= floor:
-            why = f"time went back from {floor} to {first}: the cluster may have lost its state"
-            return [(call, WentBack(why)) for call in calls]
-        self._highest = max(self._highest, last)
-        return list(zip(calls, itertools.accumulate(calls.values(), initial=first)))
-
-    def _fail_all(self, error: MeridianError) -> None:
-        with self._locked():
-            self._take_back()
-            calls = [*self._gathered, *self._queued]
-            self._gathered.clear()
-            self._queued.clear()
-        _settle([(call, MeridianError(*error.args)) for call in calls])
-
-
-def _settle(outcomes: list[tuple[Future, object]]) -> None:
-    """Runs the callers' callbacks, so the lock must not be held."""
-    for call, outcome in outcomes:
+        if not self._ownership.acquire(False):
+            return  # Two callers have each started a thread.
         try:
-            if isinstance(outcome, Exception):
-                call.set_exception(outcome)
+            self._owner = threading.get_ident()
+            while self._has_work():
+                # If even a failure cannot be dealt with, memory is short. So try again.
+                with contextlib.suppress(Exception):
+                    self._try_to_serve()
+                time.sleep(RECONNECT_SECONDS)
+        finally:
+            self._owner = None
+            self._ownership.release()
+            # A call may have come just now, or a callback may have raised SystemExit.
+            if self._has_work():
+                self._wake()
+
+    def _has_work(self) -> bool:
+        has_holds = bool(self._snapshots) and not self._is_closed
+        return bool(self._inbox or self._calls) or has_holds
+
+    def _try_to_serve(self) -> None:
+        self._read_inbox(None)
+        if self.process != os.getpid():
+            self._is_closed = True
+            self._fail_all("the process has forked while this call was waiting")
+        elif self._is_closed:
+            self._fail_all(_CLOSED)
+        else:
+            try:
+                with contextlib.closing(Connection(self._path)) as self._connection:
+                    self._serve(self._connection)
+            except Forked:
+                pass  # The next try fails the calls.
+            except MeridianError as refusal:
+                self._fail_all(f"{self._path}: {refusal}")
+            except OSError as error:
+                self.trouble = f"{error}: is `meridian agent` running?"
+            except Exception as error:
+                self.trouble = f"the client's own thread has met {error!r}"
+            finally:
+                self._connection = self._bell = None
+
+    def _serve(self, connection: Connection) -> None:
+        exchange = Exchange(self._history)
+        for call in self._calls:
+            exchange.add(call)
+        self.trouble = "it has not reached the cluster yet: see its log"
+        connection.send(wire.OPENING)
+        while not self._is_closed:
+            self._read_inbox(exchange)
+            if frames := exchange.frames_to_send(self._oldest_hold()):
+                connection.send(frames)
+            # A caller that misses the bell has already changed what is checked after it.
+            self._bell = connection.bell
+            if not self._inbox and not self._is_closed:
+                connection.wait()
+            self._bell = None
+            for frame in connection.frames():
+                for call, outcome in exchange.take(*frame):
+                    self._settle(call, outcome)
+            if exchange.is_welcomed:
+                self.trouble = "the cluster has not answered it: see `meridian status`"
+
+    def _read_inbox(self, exchange: Exchange | None) -> None:
+        """Removes an item only after it has taken effect, so that a failure cannot lose it."""
+        while self._inbox:
+            item = self._inbox[0]
+            if isinstance(item, Snapshot):
+                self._note_snapshot(item)
+            elif item.is_wanted:
+                self._calls[item] = None
+                if exchange:
+                    exchange.add(item)
             else:
-                call.set_result(outcome)
-        except InvalidStateError:
-            pass  # Its caller has given up, and the timestamps go unused.
+                self._calls.pop(item, None)
+                if exchange:
+                    exchange.withdraw(item)
+            self._inbox.popleft()
+
+    def _note_snapshot(self, snapshot: Snapshot) -> None:
+        is_wanted = snapshot.is_wanted
+        if not self._oldest or snapshot.timestamp <= self._oldest:
+            self._oldest = None
+        if is_wanted:
+            self._snapshots.add(snapshot)
+        else:
+            self._snapshots.discard(snapshot)
+
+    def _oldest_hold(self) -> int:
+        if self._oldest is None:
+            self._oldest = min((snapshot.timestamp for snapshot in self._snapshots), default=0)
+        return self._oldest
+
+    def _settle(self, call: Call, outcome: Outcome) -> None:
+        call.settle(outcome)
+        self._calls.pop(call, None)
+
+    def _fail_all(self, why: str) -> None:
+        for call in list(self._calls):
+            self._settle(call, MeridianError(why))

@@ -60,6 +60,13 @@ class Route(NamedTuple):
         return self.start <= position and (not self.end or position < self.end)
 
 
+class Lookup(NamedTuple):
+    """The kind and the body of a frame that asks for a route."""
+
+    kind: int
+    body: bytes
+
+
 def position_of(key: bytes) -> bytes:
     """Returns a key's place among the bounds of routes, which is TiKV's encoding of it."""
     if isinstance(key, str):
@@ -75,12 +82,19 @@ def frame(kind: int, serial: int, body: bytes = b"") -> bytes:
 OPENING = b"MRFL" + frame(HELLO, 0)
 
 
-def read_frame(stream: BinaryIO) -> tuple[int, int, bytes]:
-    """Returns the kind, the serial and the body."""
-    length, version, kind, _, serial = _HEADER.unpack(_read(stream, _HEADER.size))
+def take_frame(received: bytearray) -> tuple[int, int, bytes] | None:
+    """Removes the first frame, if it is whole, and returns its kind, serial and body."""
+    if len(received) < _HEADER.size:
+        return None
+    length, version, kind, _, serial = _HEADER.unpack_from(received)
     if version != _VERSION or length < _COUNTED_BYTES:
         raise MeridianError("what listens there is not a Meridian agent")
-    return kind, serial, _read(stream, length - _COUNTED_BYTES)
+    end = 2 + length
+    if len(received) < end:
+        return None
+    body = bytes(received[_HEADER.size:end])
+    del received[:end]
+    return kind, serial, body
 
 
 def number(body: bytes) -> int:
@@ -88,15 +102,14 @@ def number(body: bytes) -> int:
     return int.from_bytes(_read(io.BytesIO(body), 8), "little")
 
 
-def lookup(position: bytes, failed: Route | None) -> tuple[int, bytes]:
-    """Returns the kind and the body of a lookup."""
+def lookup(position: bytes, failed: Route | None) -> Lookup:
     if len(position) > MAX_POSITION_BYTES:
         raise ValueError("that key is too long: Meridian stores keys of up to 8 KiB")
     body = _varint(len(position)) + position
     if failed is None:
-        return LOOKUP, body
+        return Lookup(LOOKUP, body)
     mark = (failed.range, failed.version, failed.conf_version, failed.leader.node)
-    return STALE, body + b"".join(map(_varint, mark))
+    return Lookup(STALE, body + b"".join(map(_varint, mark)))
 
 
 def route(cluster: int, outcome: bytes) -> Route | MeridianError:
@@ -135,5 +148,5 @@ def _varint(value: int) -> bytes:
 def _read(stream: BinaryIO, size: int) -> bytes:
     data = stream.read(size)
     if len(data) < size:
-        raise ConnectionError("the connection ended within a frame, or before one")
+        raise ConnectionError("a frame from the agent is too short")
     return data

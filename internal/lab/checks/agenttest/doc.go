@@ -1,6 +1,6 @@
 // Package agenttest tests `meridian agent` as a process, and the clients in clients/. It has no
-// code but its tests. Those of the clients need javac, cargo and python3, so only `make clients`
-// runs them.
+// code but its tests. Those of the clients need javac, cargo, python3, uWSGI and gevent, so only
+// `make clients` runs them.
 //
 // Each client is tested through a driver in testdata. That reads lines of an ID, a command and its
 // arguments, runs each on a thread, and prints the ID with "ok" and the result, or with "error",

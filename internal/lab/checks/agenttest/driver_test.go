@@ -26,13 +26,13 @@ var languages = []string{"Java", "Python", "Rust"}
 // crate's manifest, so it gets a copy.
 const buildScript = `set -e
 javac -Xlint:all -Werror -d classes "$CLIENTS"/java/src/main/java/io/github/ledgerline/meridian/*.java
-javac -cp classes -d classes "$DRIVERS/Driver.java"
+javac -cp classes -d classes "$DRIVERS"/*.java
 cp -r "$CLIENTS/rust" rust
 mkdir -p rust/examples
-cp "$DRIVERS/driver.rs" rust/examples
+cp "$DRIVERS"/*.rs rust/examples
 cd rust
 export CARGO_TARGET_DIR=target RUSTFLAGS=-Dwarnings
-cargo build --offline --quiet --release --example driver
+cargo build --offline --quiet --release --examples
 cargo test --offline --quiet --release --doc`
 
 // buildDir is made by TestMain.

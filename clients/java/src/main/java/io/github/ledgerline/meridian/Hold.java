@@ -1,12 +1,10 @@
 package io.github.ledgerline.meridian;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 /** Keeps the versions that a snapshot can see, until it is closed. */
 public final class Hold implements AutoCloseable {
   private final Session session;
   private final long timestamp;
-  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private boolean isClosed;
 
   Hold(Session session, long timestamp) {
     this.session = session;
@@ -21,9 +19,10 @@ public final class Hold implements AutoCloseable {
 
   /** Ends the hold. It does nothing the second time. */
   @Override
-  public void close() {
-    if (!isClosed.getAndSet(true)) {
-      session.countHolds(timestamp, -1);
+  public synchronized void close() {
+    if (!isClosed) {
+      session.countHolds(timestamp, -1); // If the heap has run out, this can be tried again.
+      isClosed = true;
     }
   }
 }

@@ -7,10 +7,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,10 @@ import java.util.concurrent.CompletableFuture;
  * agent has no state, so whatever is open when a connection ends is simply sent again on the next.
  *
  * <p>Completing a future runs its caller's code, so that is never done under the lock.
+ *
+ * <p>The heap can run out at any allocation, on any thread. So a call leaves one collection only
+ * after it has entered the next, or has been answered. After any failure the connection ends, and
+ * the next one begins again from the calls that are not done.
  */
 final class Session {
   // These bound what is open at the agent, so that it all fits into the socket's buffer and a write
@@ -39,6 +45,8 @@ final class Session {
   private static final int MAX_LOOKUP_BYTES = 32 << 10;
   private static final int MAX_WAITING = 1 << 17;
   private static final long RECONNECT_MILLIS = 5;
+  /** A constant field is made with its class, so using this needs no memory. */
+  private static final String SHORT_OF_MEMORY = "the client's own thread has been short of memory";
 
   private record Call(int count, CompletableFuture<Long> first) {}
 
@@ -48,8 +56,16 @@ final class Session {
   private record Lookup(
       Frame request, ByteArrayOutputStream outcome, CompletableFuture<Route> route) {}
 
+  static {
+    // A class is read from its file at its first use. If the process has no descriptor to spare
+    // just then, the JVM remembers that failure for good. So all are loaded beforehand.
+    List.of(Session.class, Frame.class, Route.class, Hold.class, MeridianException.class)
+        .forEach(Class::getNestMembers);
+  }
+
   private final Path path;
   private final Thread reader = new Thread(this::run, "meridian");
+  private final ByteBuffer in = ByteBuffer.allocateDirect(Frame.MAX_BYTES).order(LITTLE_ENDIAN);
   /** What a call that times out was waiting for. */
   private volatile String trouble = "it has not answered";
 
@@ -124,15 +140,43 @@ final class Session {
     queued.remove(call);
     if (call instanceof Lookup lookup && lookups.containsKey(lookup.request.serial())) {
       new Frame(Frame.CANCEL, lookup.request.serial()).putInto(out);
-      write();
+      flush();
     }
     return null;
   }
 
+  /** The channel does not block, so a caller's interrupt cannot close it. */
   private synchronized void flush() {
-    if (channel == null) {
-      return;
+    try {
+      if (channel != null) {
+        putRequests();
+        if (out.flip().hasRemaining()) {
+          channel.write(out);
+        }
+        if (out.hasRemaining()) {
+          endConnection();
+        }
+      }
+    } catch (IOException ended) {
+      channel = null; // The reader sees that too.
+    } catch (RuntimeException | Error halfDone) {
+      endConnection();
+    } finally {
+      out.clear();
     }
+  }
+
+  private void endConnection() {
+    SocketChannel ended = channel;
+    channel = null;
+    try {
+      ended.shutdownInput(); // This wakes the reader, which connects again.
+    } catch (IOException closed) {
+      // The reader has ended it already.
+    }
+  }
+
+  private void putRequests() {
     long oldest = holds.isEmpty() ? 0 : holds.firstKey();
     if (oldest != reported && !isChecking) {
       reported = oldest;
@@ -144,18 +188,16 @@ final class Session {
     }
     while (!queued.isEmpty() && hasRoomForLookup()) {
       Lookup lookup = queued.iterator().next();
-      queued.remove(lookup);
       lookups.put(lookup.request.serial(), lookup);
+      queued.remove(lookup);
       lookup.request.putInto(out);
     }
-    write();
   }
 
   private void putAsk() {
     var calls = new ArrayList<Call>();
     int total = 0;
-    for (var waiting = gathered.iterator(); waiting.hasNext(); waiting.remove()) {
-      Call call = waiting.next();
+    for (Call call : gathered) {
       if (total + call.count > MeridianClient.MAX_COUNT) {
         break;
       }
@@ -163,6 +205,7 @@ final class Session {
       calls.add(call);
     }
     asks.put(++lastSerial, new Ask(calls, total, highest));
+    calls.forEach(gathered::remove);
     Frame.ask(lastSerial, total).putInto(out);
   }
 
@@ -172,24 +215,6 @@ final class Session {
       openBytes += lookup.request.body().length;
     }
     return lookups.size() < MAX_LOOKUPS && openBytes < MAX_LOOKUP_BYTES;
-  }
-
-  /** The channel does not block, so a caller's interrupt cannot close it. */
-  private void write() {
-    try {
-      if (channel != null && out.flip().hasRemaining()) {
-        channel.write(out);
-        if (out.hasRemaining()) {
-          SocketChannel full = channel;
-          channel = null;
-          full.shutdownInput(); // This wakes the reader, which connects again.
-        }
-      }
-    } catch (IOException ended) {
-      channel = null; // The reader sees that too.
-    } finally {
-      out.clear();
-    }
   }
 
   /** Makes all that was open wait to be sent again. */
@@ -221,32 +246,38 @@ final class Session {
   }
 
   private void run() {
-    var in = ByteBuffer.allocateDirect(Frame.MAX_BYTES).order(LITTLE_ENDIAN);
     while (!isClosed()) {
-      try (var connection = SocketChannel.open(UnixDomainSocketAddress.of(path));
-          var selector = Selector.open()) {
-        serve(connection, selector, in.clear());
-      } catch (MeridianException refusal) {
-        failAll(path + ": " + refusal.getMessage());
-      } catch (IOException ended) {
-        trouble = ended.getMessage() + ": is `meridian agent` running?";
-      } catch (RuntimeException malformed) {
-        failAll(path + ": cannot read the agent's answer: " + malformed);
+      try {
+        tryToServe();
+      } catch (RuntimeException | Error passing) {
+        trouble = SHORT_OF_MEMORY;
       }
-      takeBack();
       try {
         Thread.sleep(RECONNECT_MILLIS);
-      } catch (InterruptedException closing) {
+      } catch (InterruptedException | OutOfMemoryError interrupted) {
         // The loop's condition decides, since a caller's callback may have interrupted this thread.
       }
     }
   }
 
-  private void serve(SocketChannel connection, Selector selector, ByteBuffer in)
-      throws IOException {
+  private void tryToServe() {
+    takeBack();
+    try (var selector = Selector.open();
+        var connection = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
+      serve(connection, selector);
+    } catch (MeridianException refusal) {
+      failAll(path + ": " + refusal.getMessage());
+    } catch (IOException ended) {
+      trouble = ended.getMessage() + ": is `meridian agent` running?";
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | InvalidPathException bad) {
+      failAll(path + ": cannot talk to the agent: " + bad);
+    }
+  }
+
+  private void serve(SocketChannel connection, Selector selector) throws IOException {
     trouble = "it has not reached the cluster yet: see its log";
     connection.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-    new Frame(Frame.HELLO, 0).putInto(in.put("MRFL".getBytes(UTF_8)));
+    new Frame(Frame.HELLO, 0).putInto(in.clear().put("MRFL".getBytes(UTF_8)));
     try {
       connection.write(in.flip());
     } catch (IOException refused) {
@@ -295,7 +326,7 @@ final class Session {
   private void takeAnswer(long serial, long last) {
     Ask ask;
     synchronized (this) {
-      ask = asks.remove(serial);
+      ask = asks.get(serial);
       highest = Math.max(highest, last);
     }
     if (ask == null) {
@@ -313,6 +344,9 @@ final class Session {
       }
       next += call.count;
     }
+    synchronized (this) {
+      asks.remove(serial);
+    }
   }
 
   private void takeResult(long serial, byte[] body) {
@@ -326,12 +360,14 @@ final class Session {
       if (body[0] != 1) {
         return;
       }
-      lookups.remove(serial);
     }
     try {
       lookup.route.complete(Frame.route(cluster, lookup.outcome.toByteArray()));
     } catch (MeridianException | RuntimeException failure) {
       lookup.route.completeExceptionally(failure);
+    }
+    synchronized (this) {
+      lookups.remove(serial);
     }
   }
 }
