@@ -31,6 +31,10 @@ func TestFaultsInTheAgentAreCaught(t *testing.T) {
 	caught("TestASecondAgent", "second agent was told", "socket.go", "unix.LOCK_EX", "unix.LOCK_SH")
 	caught("TestListenReplaces", "listening at", "socket.go",
 		"!errors.Is(err, unix.ECONNREFUSED)", "false")
+	caught("TestEachAnswerWasTrue", "never true", "pdroutes.go",
+		"slices.EqualFunc(used, latest, haveSameKeys)", "len(latest) > 0")
+	caught("TestEachAnswerWasTrue", "never true", "pdroutes.go",
+		"outdated = append(outdated, each)", "_ = each")
 	caught("TestPDCallersThat", "unmarked Go client was not refused", "pd.go",
 		"if mayBeUnwrapped {", "if mayBeUnwrapped && false {")
 	caught("TestPDCallersThat", "client-go was not refused", "pdroutes.go",

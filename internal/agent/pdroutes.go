@@ -61,16 +61,77 @@ func regionOf(r *client.Route) *pdpb.Region {
 	return &pdpb.Region{Region: region, Leader: region.Peers[0]}
 }
 
+// atOneMoment runs read until all the regions that it has found were true together.
+//
+// Each lookup has a moment of its own, so a split or a merge between two of them makes an answer
+// that never was true. But a range's version never returns to an earlier one. So if a second round
+// of lookups finds every region unchanged, all of them held between the rounds (a double collect).
+func (p *pdService) atOneMoment(ctx context.Context, read func(finder) error) error {
+	var latest []*pdpb.Region
+	for {
+		var used []*pdpb.Region
+		// A scan's lookups follow one another, so a repeated one must reuse what it can.
+		err := read(func(ctx context.Context, key []byte) (found *pdpb.Region, err error) {
+			holdsKey := func(r *pdpb.Region) bool { return contains(r, key) }
+			if at := slices.IndexFunc(latest, holdsKey); at >= 0 {
+				found = latest[at]
+			} else {
+				found, err = p.regionAt(ctx, key)
+			}
+			used = append(used, found)
+			return found, err
+		})
+		if err != nil || len(used) <= 1 {
+			return err
+		}
+		latest = make([]*pdpb.Region, len(used))
+		err = atOnce(ctx, len(used), func(ctx context.Context, i int) (err error) {
+			latest[i], err = p.regionAt(ctx, used[i].Region.StartKey)
+			return err
+		})
+		if err != nil || slices.EqualFunc(used, latest, haveSameKeys) {
+			return err
+		}
+	}
+}
+
+// atOnce runs so many lookups at the same time. The Router merges those into one message.
+func atOnce(ctx context.Context, count int, lookUp func(ctx context.Context, i int) error) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(fastlane.MaxLookupKeys)
+	for i := range count {
+		lookups.Go(func() error { return lookUp(ctx, i) })
+	}
+	return lookups.Wait()
+}
+
+func contains(r *pdpb.Region, key []byte) bool {
+	span := client.Span{End: r.Region.EndKey}
+	return bytes.Compare(r.Region.StartKey, key) <= 0 && span.EndsAfter(key)
+}
+
+func haveSameKeys(a, b *pdpb.Region) bool {
+	return a.Region.Id == b.Region.Id && versionOf(a.Region) == versionOf(b.Region)
+}
+
 // regionBefore returns the region that ends where that of key starts, or nil for the first.
-func (p *pdService) regionBefore(ctx context.Context, key []byte) (*pdpb.Region, error) {
-	found, err := p.regionAt(ctx, key)
+func (p *pdService) regionBefore(ctx context.Context, key []byte) (before *pdpb.Region, _ error) {
+	err := p.atOneMoment(ctx, func(find finder) (err error) {
+		before, err = findBefore(ctx, key, find)
+		return err
+	})
+	return before, err
+}
+
+func findBefore(ctx context.Context, key []byte, find finder) (*pdpb.Region, error) {
+	found, err := find(ctx, key)
 	if err != nil || len(found.Region.StartKey) == 0 {
 		return nil, err
 	}
 	start := found.Region.StartKey
 	// No key comes just before another. So begin at one that is near, and walk up from there.
 	for key = nearlyBefore(start); ; key = found.Region.EndKey {
-		found, err = p.regionAt(ctx, key)
+		found, err = find(ctx, key)
 		if err != nil || reaches(found, start) {
 			return found, err
 		}
@@ -156,40 +217,62 @@ func (p *pdService) answerQuery(
 		PrevKeyIdMap: make([]uint64, len(query.PrevKeys)),
 		RegionsById:  map[uint64]*pdpb.RegionResponse{},
 	}
-	var mu sync.Mutex
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(fastlane.MaxLookupKeys) // The Router merges those into one message.
-	findEach := func(keys [][]byte, find finder, ids []uint64) {
-		for i, key := range keys {
-			lookups.Go(func() error {
-				found, err := find(ctx, key)
-				mu.Lock()
-				defer mu.Unlock()
-				ids[i] = describe(answer, found)
-				return err
-			})
+	var asked []*queriedKey
+	for i, key := range query.Keys {
+		asked = append(asked, &queriedKey{key: key, find: p.regionAt, id: &answer.KeyIdMap[i]})
+	}
+	for i, key := range query.PrevKeys {
+		id := &answer.PrevKeyIdMap[i]
+		asked = append(asked, &queriedKey{key: key, find: p.regionBefore, id: id})
+	}
+	// An answer has one description for each ID. So a key that found its region before a split or a
+	// merge, which another key has seen, is looked up again.
+	for pending := asked; len(pending) > 0; pending = describe(answer, asked) {
+		err := atOnce(ctx, len(pending), func(ctx context.Context, i int) (err error) {
+			pending[i].found, err = pending[i].find(ctx, pending[i].key)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	findEach(query.Keys, p.regionAt, answer.KeyIdMap)
-	findEach(query.PrevKeys, p.regionBefore, answer.PrevKeyIdMap)
-	return answer, lookups.Wait()
+	return answer, nil
 }
 
-// describe adds a region to an answer, and returns its ID. An answer has one description for each
-// ID. So if the region has split since another key found it, this key gets 0, and is asked again.
-func describe(answer *pdpb.QueryRegionResponse, found *pdpb.Region) uint64 {
-	if found == nil {
-		return 0
-	}
-	id := found.Region.Id
-	earlier := answer.RegionsById[id]
-	if earlier == nil {
-		answer.RegionsById[id] = &pdpb.RegionResponse{Region: found.Region, Leader: found.Leader}
-	} else if earlier.Region.RegionEpoch.Version != found.Region.RegionEpoch.Version {
-		return 0
-	}
-	return id
+// queriedKey is one key of a query. The keys are independent calls, which PD's client has batched.
+type queriedKey struct {
+	key   []byte
+	find  finder
+	found *pdpb.Region
+	// id is its place in the answer.
+	id *uint64
 }
+
+// describe fills an answer with the newest description of each region, and returns the keys that
+// have found an older one.
+func describe(answer *pdpb.QueryRegionResponse, asked []*queriedKey) (outdated []*queriedKey) {
+	described := answer.RegionsById
+	clear(described)
+	for _, each := range asked {
+		region := each.found.GetRegion()
+		*each.id = region.GetId()
+		if region == nil {
+			continue
+		}
+		other := described[region.Id]
+		if other == nil || versionOf(other.Region) < versionOf(region) {
+			described[region.Id] = &pdpb.RegionResponse{Region: region, Leader: each.found.Leader}
+		}
+	}
+	for _, each := range asked {
+		if versionOf(each.found.GetRegion()) < versionOf(described[*each.id].GetRegion()) {
+			outdated = append(outdated, each)
+		}
+	}
+	return outdated
+}
+
+func versionOf(r *metapb.Region) uint64 { return r.GetRegionEpoch().GetVersion() }
 
 func (p *pdService) ScanRegions(
 	ctx context.Context, r *pdpb.ScanRegionsRequest,
@@ -226,6 +309,16 @@ func (p *pdService) scan(
 	if err := p.checkCluster(h); err != nil {
 		return nil, err
 	}
+	err := p.atOneMoment(ctx, func(find finder) (err error) {
+		regions, err = findAll(ctx, spans, limit, find)
+		return err
+	})
+	return regions, err
+}
+
+func findAll(
+	ctx context.Context, spans []*pdpb.KeyRange, limit int, find finder,
+) (regions []*pdpb.Region, _ error) {
 	var last *pdpb.Region
 	for _, span := range spans {
 		key := span.GetStartKey()
@@ -240,23 +333,15 @@ func (p *pdService) scan(
 			if last != nil && bytes.Compare(last.Region.EndKey, key) > 0 {
 				key = last.Region.EndKey
 			}
-			found, err := p.regionAt(ctx, key)
+			found, err := find(ctx, key)
 			if err != nil {
 				return nil, err
-			}
-			// A merge since the scan began has made this region swallow earlier ones.
-			for len(regions) > 0 && isOverlapped(regions[len(regions)-1], found) {
-				regions = regions[:len(regions)-1]
 			}
 			regions = append(regions, found)
 			last = found
 		}
 	}
 	return regions, nil
-}
-
-func isOverlapped(earlier, later *pdpb.Region) bool {
-	return bytes.Compare(earlier.Region.EndKey, later.Region.StartKey) > 0
 }
 
 // GetStore tells only what routes have told. Go callers are refused, as the members refuse them, so
