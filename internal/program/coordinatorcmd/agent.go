@@ -26,9 +26,9 @@ const cachedRouteBytes = 4 << 20
 type agentCmd struct {
 	Socket string `env:"MERIDIAN_SOCKET" default:"/run/meridian-agent/agent.sock" placeholder:"PATH" help:"The Unix socket, which this user's group can open; by default ${default}."`
 	// PDListen cuts the stall of PD's clients at a frozen leader from seconds to tens of
-	// milliseconds. It is off because a port has no permissions. Turn it on for a gateway that
-	// speaks only PD's protocol. See journal/agent.md.
-	PDListen string `name:"pd-listen" placeholder:"HOST:PORT" help:"Also serve PD's clients on this loopback address, which every user of the machine can reach."`
+	// milliseconds. It is off because a member on the same machine may have the usual port. Turn it
+	// on for a gateway that speaks only PD's protocol. See journal/agent.md.
+	PDListen string `name:"pd-listen" placeholder:"HOST:PORT" help:"Also serve PD's clients on this loopback address, if their user may open the socket."`
 	// RouteFeed spares a lookup for each range. It is off because it takes about 35 bytes for each
 	// range of the cluster. Turn it on if callers use many routes. See journal/route-feed.md.
 	RouteFeed bool   `help:"Load all routes and follow their changes, at about 35 bytes for each range."`
@@ -87,7 +87,8 @@ func (c *agentCmd) Run(ctx context.Context) error {
 	a := agent.New(cluster, cluster.NewRouter())
 	servers, ctx := errgroup.WithContext(ctx)
 	if pdListener != nil {
-		servers.Go(func() error { return a.ServePD(ctx, pdListener) })
+		guarded := agent.OnlyUsersOf(listener.Addr().String(), pdListener)
+		servers.Go(func() error { return a.ServePD(ctx, guarded) })
 	}
 	a.Serve(ctx, listener)
 	return servers.Wait()
