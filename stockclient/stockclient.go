@@ -22,6 +22,10 @@ import (
 	"github.com/tikv/pd/client/clients/tso"
 )
 
+// maxCalls are under way at once, which is what PD's client queues. Further callers wait under
+// their own contexts. In an outage, calls can be abandoned far faster than that client fails them.
+const maxCalls = 20_000
+
 var errClosed = errors.New("the client has been closed")
 
 // WrapPD returns PD's client with timestamp calls that are safe to cancel. life is the context with
@@ -30,7 +34,8 @@ var errClosed = errors.New("the client has been closed")
 // Prefer Dial. A cluster cannot tell that a client was wrapped after it was made, and so gives it
 // timestamps only with the setting admit_unwrapped_pd.
 func WrapPD(life context.Context, client pd.Client) pd.Client {
-	return pdClient{Client: client, life: &lifetime{ctx: life}}
+	calls := make(chan struct{}, maxCalls)
+	return pdClient{Client: client, life: &lifetime{ctx: life}, calls: calls}
 }
 
 // lifetime ends before the client does, whose end sets off the same bug.
@@ -75,22 +80,37 @@ func (c *call) Wait() (physical, logical int64, err error) {
 type pdClient struct {
 	pd.Client
 	life *lifetime
+	// calls has an element for each call that is under way, even if it has been abandoned.
+	calls chan struct{}
 }
 
 func (p pdClient) begin(
 	ctx context.Context, get func(context.Context) (int64, int64, error),
 ) *call {
-	c := &call{ctx: ctx, life: p.life, done: make(chan struct{}), err: ctx.Err()}
+	c := &call{ctx: ctx, life: p.life, done: make(chan struct{}), err: p.awaitRoom(ctx)}
 	if c.err != nil {
 		close(c.done)
 		return c
 	}
 	go func() {
 		defer close(c.done)
+		defer func() { <-p.calls }()
 		c.err = errClosed // In case a logger's hook ends this goroutine inside get.
 		c.physical, c.logical, c.err = get(context.WithoutCancel(ctx))
 	}()
 	return c
+}
+
+func (p pdClient) awaitRoom(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	select {
+	case p.calls <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (p pdClient) GetTS(ctx context.Context) (physical, logical int64, err error) {

@@ -2,7 +2,11 @@ package stockclient
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pd "github.com/tikv/pd/client"
 )
@@ -36,4 +40,39 @@ func TestNoAnswerIsBelievedOnceTheClientMayHaveEnded(t *testing.T) {
 			t.Errorf("the client was %s, and gave the timestamp 0", name)
 		}
 	}
+}
+
+// stalledClient answers only once its outage is over.
+type stalledClient struct {
+	pd.Client
+	outage  chan struct{}
+	waiting *atomic.Int64
+}
+
+func (c stalledClient) GetTS(context.Context) (int64, int64, error) {
+	c.waiting.Add(1)
+	<-c.outage
+	return 1, 0, nil
+}
+
+func TestAbandonedCallsDoNotPileUpInAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalled := stalledClient{outage: make(chan struct{}), waiting: new(atomic.Int64)}
+		wrapped := WrapPD(t.Context(), stalled)
+		for range 30_000 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, _, err := wrapped.GetTS(ctx)
+			cancel()
+			if !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("a call in the outage ended with: %v", err)
+			}
+		}
+		if kept := stalled.waiting.Load(); kept > 20_000 {
+			t.Errorf("%d abandoned calls are kept", kept)
+		}
+		close(stalled.outage)
+		if _, _, err := wrapped.GetTS(t.Context()); err != nil {
+			t.Errorf("after the outage: %v", err)
+		}
+	})
 }
