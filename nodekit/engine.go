@@ -42,7 +42,8 @@ type Engine interface {
 
 	// Apply begins a step, and does not wait for it. An error is only logged.
 	Apply(Step) error
-	// SplitKey returns a key that halves a range's bytes, or with byLoad its recent requests.
+	// SplitKey returns a position that halves a range's bytes, or with byLoad its recent requests.
+	// See [Range.Start].
 	SplitKey(_ context.Context, _ Range, byLoad bool) ([]byte, error)
 	// CheckLeader returns nil once a majority of the range's voters has confirmed, since the call,
 	// that this node leads it in r.Term. Raft's ReadIndex does that. The coordinator demands it
@@ -78,6 +79,9 @@ type Lock struct {
 type Range struct {
 	ID RangeID
 	// Start is inclusive and End exclusive. An empty End is the end of all keys.
+	//
+	// They are positions, which gateways and commands look up, and not the keys as users write
+	// them. A key's position is its encoding by package client/keycodec.
 	Start, End []byte
 	Epoch      Epoch
 	Replicas   []Replica
@@ -123,9 +127,9 @@ type Figures struct {
 	Collected uint64
 }
 
-// Contains says whether a key lies in the range.
-func (r Range) Contains(key []byte) bool {
-	return model.Range{Start: r.Start, End: r.End}.Contains(key)
+// Contains says whether a key's position lies in the range. See [Range.Start].
+func (r Range) Contains(position []byte) bool {
+	return model.Range{Start: r.Start, End: r.End}.Contains(position)
 }
 
 // index is the place of a replica among the range's, or -1.

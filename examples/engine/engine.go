@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/nodekit"
 )
 
@@ -37,6 +38,9 @@ type engine struct {
 	removed map[nodekit.RangeID]uint64
 	addrs   map[nodekit.NodeID]string
 }
+
+// positionOf is a key's place among the bounds of ranges. Gateways and commands look that up.
+func positionOf(key string) []byte { return keycodec.Encode([]byte(key)) }
 
 func openEngine(node *nodekit.Node, dir string) (*engine, error) {
 	e := &engine{
@@ -134,7 +138,7 @@ func (e *engine) SplitKey(_ context.Context, of nodekit.Range, _ bool) ([]byte, 
 	if r == nil || len(r.Values) < 2 {
 		return nil, errors.New("the range has too few keys")
 	}
-	return []byte(slices.Sorted(maps.Keys(r.Values))[len(r.Values)/2]), nil
+	return positionOf(slices.Sorted(maps.Keys(r.Values))[len(r.Values)/2]), nil
 }
 
 // CheckLeader commits an empty command, which is slower than ReadIndex, and proves as much.
@@ -210,7 +214,7 @@ func (e *engine) serveKey(w http.ResponseWriter, request *http.Request) {
 	}
 	var of nodekit.Range
 	for _, led := range e.Led() {
-		if led.Contains([]byte(key)) {
+		if led.Contains(positionOf(key)) {
 			of = led
 		}
 	}

@@ -11,10 +11,12 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/gc"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/nodekit"
 )
 
 // TestMain lets the test's own binary stand in for the program.
@@ -135,5 +137,23 @@ func TestValuesOutlastEveryNodeThatFirstHadThem(t *testing.T) {
 	}
 	if fmt.Sprint(holding) != "[roll fences collection]" {
 		t.Errorf("status says that these promises hold: %v", holding)
+	}
+}
+
+// Keys that share their first 8 bytes sort differently from their positions.
+func TestASplitLeavesEachKeyInTheRangeOfItsPosition(t *testing.T) {
+	const id = 1
+	r := &replica{}
+	for number := 1000; number < 9000; number += 1000 {
+		r.put(fmt.Sprint("account/", number), nil)
+	}
+	e := &engine{replicas: map[nodekit.RangeID]*replica{id: r}}
+	bound, err := e.SplitKey(t.Context(), nodekit.Range{ID: id}, false)
+	labtest.Must(t, err)
+	for key := range r.Values {
+		isRoutedLeft := nodekit.Range{End: bound}.Contains(keycodec.Encode([]byte(key)))
+		if isRoutedLeft != (key < "account/5000") {
+			t.Errorf("after a split at %q, the route of %q is the wrong half's", bound, key)
+		}
 	}
 }

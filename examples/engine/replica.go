@@ -270,7 +270,7 @@ func (r *replica) apply(entry *pb.Entry) uint64 {
 	if c.Step != nil {
 		r.takeStep(c.Step.After)
 	}
-	if c.Version != nil && r.Range.Contains([]byte(c.Key)) {
+	if c.Version != nil && r.Range.Contains(positionOf(c.Key)) {
 		at := visibleAt(r.Values[c.Key], c.Version.TS) + 1
 		r.put(c.Key, slices.Insert(r.Values[c.Key], at, *c.Version))
 		r.Newest = max(r.Newest, c.Version.TS)
@@ -294,7 +294,7 @@ func (r *replica) takeStep(after []nodekit.Range) {
 	for _, piece := range after[1:] {
 		s := state{Newest: r.Newest, Collected: r.Collected}
 		for key, versions := range r.Values {
-			if piece.Contains([]byte(key)) {
+			if piece.Contains(positionOf(key)) {
 				s.put(key, versions)
 				delete(r.Values, key)
 			}
