@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -24,6 +25,19 @@ func IssuerTag(name []byte) string {
 // revokes every issuer's.
 func SerialEntry(serial *big.Int, issuerTag string) string {
 	return strings.TrimSuffix("serial/"+serial.Text(16)+"@"+issuerTag, "@")
+}
+
+// MaxEntryBytes is the longest that an entry can be. Readers drop longer ones, so that a thief's
+// list cannot fill their memory.
+const MaxEntryBytes = 128
+
+// HolderEntry revokes every certificate with a role and a name. A name that is too long for an
+// entry, as a SPIFFE ID's can be, is replaced by its digest.
+func HolderEntry(role, name string) string {
+	if entry := role + "/" + name; len(entry) <= MaxEntryBytes {
+		return entry
+	}
+	return fmt.Sprintf("%s/sha256:%x", role, sha256.Sum256([]byte(name)))
 }
 
 // EntriesOf returns every entry of a list that would revoke a certificate.
@@ -48,10 +62,11 @@ func entriesOf(cert *x509.Certificate) entries {
 		return known
 	}
 	serial := SerialEntry(cert.SerialNumber, "")
+	owner := holder.Of(cert)
 	e := entries{
 		issued: serial + "@" + IssuerTag(cert.RawIssuer),
 		serial: serial,
-		holder: holder.Of(cert).String(),
+		holder: HolderEntry(owner.Role, owner.Name),
 	}
 	knownEntries.Put(cert, e)
 	return e

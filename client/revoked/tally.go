@@ -7,11 +7,8 @@ import (
 	"sync"
 )
 
-const (
-	// These bound what a thief's list can take of the memory. An honest entry has under 80 bytes.
-	maxUnconfirmed = 1 << 16
-	maxEntryBytes  = 128
-)
+// maxUnconfirmed bounds what a thief's list can take of the memory.
+const maxUnconfirmed = 1 << 16
 
 // claims holds what one certificate has listed and nobody has confirmed. Each entry has the seeds
 // at which it was heard.
@@ -99,7 +96,7 @@ func (t *Tally) Hear(addr string, member *x509.Certificate, list []string) (coun
 		}
 		own := t.claims[source]
 		for _, entry := range list {
-			if t.confirmed[entry] || len(entry) > maxEntryBytes || len(own) >= maxUnconfirmed {
+			if t.confirmed[entry] || len(entry) > MaxEntryBytes || len(own) >= maxUnconfirmed {
 				continue
 			}
 			seeds := own[entry]

@@ -28,8 +28,7 @@ func (s Survey) checkCaller(p *Plan, state leadership.State) error {
 		return nil
 	}
 	logged := revocation.Among(state.Records)
-	holder, _ := trust.RevocationOfHolder(s.Caller.Caller) // Without a name, the serial decides.
-	for _, entry := range []trust.Revocation{holder, s.Caller.Serial} {
+	for _, entry := range s.Caller.Revocations() {
 		if s.revoked[entry] || slices.Contains(logged, entry) {
 			return fmt.Errorf("the certificate of %s has been revoked: use another", s.Caller)
 		}

@@ -179,3 +179,14 @@ func TestARevokedAdminGetsNoPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminIsRefusedHoweverItWasRevoked(t *testing.T) {
+	for _, entry := range []trust.Revocation{"admin/ops", "serial/5", "serial/5@ab"} {
+		k := asking(t, 3, "b", "c")
+		k.Caller.Serial = "serial/5@ab"
+		k.revoked = revocationSet{entry: true}
+		if _, err := k.Recovery(); !strings.Contains(fmt.Sprint(err), "has been revoked") {
+			t.Errorf("after the revocation of %s, that admin's recovery ends with: %v", entry, err)
+		}
+	}
+}

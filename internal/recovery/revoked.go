@@ -16,16 +16,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-const (
-	// These bound what one certificate's lists can take of the memory. An honest entry has under 80
-	// bytes.
-	maxListed     = 1 << 16
-	maxEntryBytes = 128
-)
+// maxListed bounds what one certificate's lists can take of the memory.
+const maxListed = 1 << 16
 
 // revocationSet is a set of revocations.
 type revocationSet map[trust.Revocation]bool
@@ -50,7 +47,7 @@ func (s Survey) listsByHolder(cluster uint64, without revocationSet) map[string]
 			lists[holder] = revocationSet{}
 		}
 		for _, entry := range n.Revoked {
-			if len(entry) <= maxEntryBytes && len(lists[holder]) < maxListed {
+			if len(entry) <= revoked.MaxEntryBytes && len(lists[holder]) < maxListed {
 				lists[holder][entry] = true
 			}
 		}

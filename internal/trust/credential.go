@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/peer"
@@ -82,10 +83,16 @@ func (id *Identity) RefusesCredential(c Credential) bool {
 	return c.isIn(r.known) || c.isIn(r.suspended)
 }
 
-func (c Credential) isIn(list map[Revocation]bool) bool {
+// Revocations is RevocationsOf for a certificate of which only the credential has been kept.
+func (c Credential) Revocations() [3]Revocation {
 	holder, _ := RevocationOfHolder(c.Caller) // Nothing revokes a caller that is no holder.
 	fromAnyIssuer, _, _ := strings.Cut(string(c.Serial), "@")
-	return list[holder] || list[c.Serial] || list[Revocation(fromAnyIssuer)]
+	return [3]Revocation{holder, c.Serial, Revocation(fromAnyIssuer)}
+}
+
+func (c Credential) isIn(list map[Revocation]bool) bool {
+	covering := c.Revocations()
+	return slices.ContainsFunc(covering[:], func(r Revocation) bool { return list[r] })
 }
 
 // Holder is the credential as a ticket has it.

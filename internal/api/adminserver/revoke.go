@@ -3,6 +3,7 @@ package adminserver
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -15,12 +16,8 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-const (
-	// maxRevokedNameBytes is the longest common name that RFC 5280 allows.
-	maxRevokedNameBytes = 64
-	// issuersLevel is the format level from which every server obeys a revocation with an issuer.
-	issuersLevel = 2
-)
+// issuersLevel is the format level from which every server obeys a revocation with an issuer.
+const issuersLevel = 2
 
 // revoke adds a revocation to the log. Repeating it returns the first record.
 func (s *Server) revoke(r *http.Request) (any, error) {
@@ -31,10 +28,6 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 	revoked, err := request.Revocation()
 	if err != nil {
 		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
-	}
-	if len(request.Name) > maxRevokedNameBytes {
-		return nil, httpjson.Errorf(http.StatusBadRequest,
-			"a name has at most %d bytes", maxRevokedNameBytes)
 	}
 	if s.dialer.Identity == nil {
 		return nil, httpjson.Errorf(http.StatusConflict,
@@ -61,7 +54,8 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 		At:      s.dialer.Machine.Wall().UTC(),
 	}
 	if request.Serial != "" && request.Name != "" {
-		record.Holder = trust.Caller{Role: request.Role, Name: request.Name}.String()
+		// A handshake takes a name of any length, and the log keeps this only to show it.
+		record.Holder = fmt.Sprintf("%.256s", trust.Caller{Role: request.Role, Name: request.Name})
 	}
 	key := revocation.RecordPrefix + string(revoked)
 	encoded := s.member.State().Records[key]

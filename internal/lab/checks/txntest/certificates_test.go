@@ -82,6 +82,40 @@ func TestAClusterRunsOnSPIFFEIDsAlone(t *testing.T) {
 	}
 }
 
+func TestAHolderWithALongNameCanBeRevoked(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	for _, length := range []int{70, 200} {
+		for _, isByName := range []bool{false, true} {
+			short := trust.Caller{Role: trust.Gateway, Name: fmt.Sprint(length, "-", isByName)}
+			_, err := c.DialerAs(short)
+			labtest.Must(t, err)
+			dir := filepath.Join(filepath.Dir(c.Certs(trust.Admin)), "guests", short.String())
+			name := fmt.Sprintf("%0*s", length, short.Name)
+			reissue(t, c, dir, func(cert *x509.Certificate) {
+				path := "/meridian/gateway/" + name
+				cert.URIs = []*url.URL{{Scheme: "spiffe", Host: "bank.example", Path: path}}
+				cert.RawSubject = nil
+				cert.Subject = pkix.Name{}
+			})
+			ask := func() error {
+				_, err := labtest.Run(t, "timestamp", "--addr", c.AddrFlag(), "--certs", dir,
+					"--timeout", "2s")
+				return err
+			}
+			labtest.Await(t, ask)
+			which := []string{dir}
+			if isByName {
+				which = []string{"--role", "gateway", "--name", name}
+			}
+			_, err = operate(t, c, append([]string{"cert", "revoke", "--yes"}, which...)...)
+			labtest.Must(t, err)
+			if ask() == nil {
+				t.Errorf("a name of %d bytes is served after `cert revoke %s`", length, which[0])
+			}
+		}
+	}
+}
+
 func TestStatusNamesTheSlowestGatewayAndCertificatesThatEnd(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 1, TLS: true})
 	endingIn := func(days time.Duration) func(*x509.Certificate) {
