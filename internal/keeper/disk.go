@@ -33,7 +33,6 @@ const (
 // state is all that a keeper stores. It is small, so one file holds it, and is replaced whole.
 type state struct {
 	pdext.Addressee
-	Founding protocol.Founding `json:"founding,string"`
 	// Fence is the highest that a leader has shown.
 	Fence model.Fence `json:"fence"`
 	// Rebuild is the highest ballot of a `range recover` in any roll that it has held. The roll of

@@ -161,8 +161,7 @@ func (s *server) join(ctx context.Context, c *coord.Leader) error {
 		return err
 	}
 	return s.change(func(next *state) {
-		next.Addressee = pdext.Addressee{Cluster: c.Cluster, Node: id}
-		next.Founding = c.Founding
+		next.Addressee = pdext.Addressee{Cluster: c.Cluster, Founding: c.Founding, Node: id}
 	})
 }
 

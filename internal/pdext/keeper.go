@@ -9,9 +9,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/nodekit/coord"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 	"github.com/ledgerline/meridian/nodekit/protocol/tuple"
 )
 
@@ -33,7 +35,15 @@ const (
 // Addressee is the node that a call is meant for. Another may have its address by now.
 type Addressee struct {
 	Cluster uint64 `json:"cluster,string"`
-	Node    uint64 `json:"node"`
+	// Founding is NoFounding for a node that has no fence yet, and in a call of release 0.3.0.
+	Founding protocol.Founding `json:"founding,string,omitempty"`
+	Node     uint64            `json:"node"`
+}
+
+// MayBe says that nothing tells two nodes apart.
+func (a Addressee) MayBe(b Addressee) bool {
+	return a.Cluster == b.Cluster && a.Node == b.Node &&
+		!leadership.FoundingsDiffer(a.Founding, b.Founding)
 }
 
 // SignedRoll is a roll as it travels, and as a keeper stores it.

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // The values are JSON. The records are apart from the header, since they change less often.
@@ -79,12 +80,17 @@ func New(identity *trust.Identity, m *machine.Machine) *Keeper {
 func (k *Keeper) Use(disk Disk) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.closeMarker()
+	k.disk = disk
+	k.storedAt = k.machine.Now()
+}
+
+// closeMarker is for a caller that holds mu.
+func (k *Keeper) closeMarker() {
 	if k.marker != nil {
 		_ = k.marker.file.Close() // It is in memory, so nothing can be lost.
 		k.marker = nil
 	}
-	k.disk = disk
-	k.storedAt = k.machine.Now()
 }
 
 // Handle adds the keeper's paths to the node's HTTP server.
@@ -206,8 +212,9 @@ func (k *Keeper) update(
 	if err != nil {
 		return roll.Answer{}, err
 	}
-	if self != to || self.Node == 0 {
-		return roll.Answer{}, fmt.Errorf("this is node %d of cluster %d", self.Node, self.Cluster)
+	if !self.MayBe(to) || self.Node == 0 {
+		return roll.Answer{}, fmt.Errorf("this is node %d of cluster %d, of the founding %d",
+			self.Node, self.Cluster, self.Founding)
 	}
 	err = k.write(&h, change)
 	return roll.Answer{
@@ -227,6 +234,10 @@ func (k *Keeper) load() (self pdext.Addressee, h header, err error) {
 	self = k.disk.Owner()
 	if self.Node == 0 {
 		return self, h, nil
+	}
+	if self.Founding != protocol.NoFounding && k.marker != nil &&
+		k.marker.founding != self.Founding {
+		k.closeMarker() // It was opened before the node had its first fence.
 	}
 	if k.marker == nil {
 		k.marker, err = openMarker(k.machine, self)

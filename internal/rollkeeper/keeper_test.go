@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/keeperdisk"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 var (
@@ -33,6 +34,7 @@ type node struct {
 	host      *machine.Machine
 	// exclusions go into the rolls that it is offered.
 	exclusions roll.Exclusions
+	founding   protocol.Founding
 }
 
 func newNode(t *testing.T) *node {
@@ -52,7 +54,11 @@ func (n *node) cutPower() {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { db.Close() })
-	n.Use(keeperdisk.Disk{DB: db, Whose: func(*pebble.DB) pdext.Addressee { return self }})
+	n.Use(keeperdisk.Disk{DB: db, Whose: func(*pebble.DB) pdext.Addressee {
+		owner := self
+		owner.Founding = n.founding
+		return owner
+	}})
 }
 
 func (n *node) put(as trust.Role, path string, body any) (holding roll.Holding, status int) {

@@ -1,12 +1,15 @@
 package rollkeeper
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // markerBytes is more than any holding takes, so that each write replaces all of the last.
@@ -19,6 +22,14 @@ const markerBytes = 1024
 type marker struct {
 	file    *machine.StoreMarker
 	holding roll.Holding
+	// founding is NoFounding if the node had no fence when it wrote this, or ran release 0.3.0.
+	founding protocol.Founding
+}
+
+// markerContent is what the file holds.
+type markerContent struct {
+	roll.Holding
+	Founding protocol.Founding `json:"founding,string,omitempty"`
 }
 
 // openMarker takes over from the last process that has run as this node since the machine booted.
@@ -28,17 +39,21 @@ func openMarker(m *machine.Machine, self pdext.Addressee) (*marker, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := new(marker)
-	_ = json.Unmarshal(data, &opened.holding) // After a reboot there is none.
-	opened.file, err = m.CreateStoreMarker(name, encodeMarker(opened.holding))
+	var last markerContent
+	_ = json.Unmarshal(data, &last) // After a reboot there is none.
+	if leadership.FoundingsDiffer(last.Founding, self.Founding) {
+		last = markerContent{} // Another founding with this cluster's ID has given the node's too.
+	}
+	opened := &marker{holding: last.Holding, founding: cmp.Or(self.Founding, last.Founding)}
+	opened.file, err = m.CreateStoreMarker(name, opened.encode(opened.holding))
 	if err != nil {
 		return nil, err
 	}
 	return opened, nil
 }
 
-func encodeMarker(h roll.Holding) []byte {
-	encoded, _ := json.Marshal(h) // It is a plain struct.
+func (m *marker) encode(h roll.Holding) []byte {
+	encoded, _ := json.Marshal(markerContent{h, m.founding}) // It is a plain struct.
 	return fmt.Appendf(nil, "%-*s", markerBytes, encoded)
 }
 
@@ -52,7 +67,7 @@ func (m *marker) cover(disk roll.Holding) error {
 	if next == m.holding {
 		return nil
 	}
-	if err := m.file.Write(encodeMarker(next)); err != nil {
+	if err := m.file.Write(m.encode(next)); err != nil {
 		return err
 	}
 	m.holding = next

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 const (
@@ -126,6 +127,7 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 		for _, call := range calls {
 			var offer pdext.Offer
 			offer.Addressee = pdext.Addressee{Cluster: state.Cluster, Node: call.Node.ID}
+			offer.Founding = protocol.Founding(leadership.FoundingIn(state.Records))
 			offer.Signed = signer.sign(p.dialer, call.Offer)
 			offer.Records = call.Records
 			offer.ShowAfter = call.ShowAfter

@@ -1,6 +1,7 @@
 package keepers
 
 import (
+	"path"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -10,6 +11,7 @@ func TestEachGuardAgainstAnotherFoundingIsMissedWhenTakenOut(t *testing.T) {
 	const (
 		member   = "internal/consensus/member"
 		recovery = "internal/recovery"
+		keeper   = "internal/rollkeeper"
 	)
 	for _, m := range []struct{ dir, test, file, old, new, says string }{
 		{member, "TestAnIDIsFree", "orphans.go", "o.calls[cluster] = call", "", "between two"},
@@ -19,10 +21,16 @@ func TestEachGuardAgainstAnotherFoundingIsMissedWhenTakenOut(t *testing.T) {
 			"the founding 78"},
 		{recovery, "TestARecoveryChoosesNoLog", "plan.go", "best != nil && founding !=",
 			"false && founding !=", "goes by either"},
+		{keeper, "TestAKeeperTakesNoRoll", "../pdext/keeper.go",
+			"!leadership.FoundingsDiffer(a.Founding,", "!leadership.FoundingsDiffer(0,",
+			"another founding's roll"},
+		{keeper, "TestAMarkerBinds", "marker.go", "last = markerContent{}", "", "marker of 77"},
+		{keeper, "TestAMarkerBinds", "keeper.go", "k.marker.founding != self.Founding", "false",
+			"marker of 77"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			t.Parallel()
-			mutant.Mutant{File: m.dir + "/" + m.file, Old: m.old, New: m.new, Says: m.says}.
+			mutant.Mutant{File: path.Join(m.dir, m.file), Old: m.old, New: m.new, Says: m.says}.
 				CaughtBy(t, "./"+m.dir, "^"+m.test)
 		})
 	}
