@@ -1910,3 +1910,13 @@ A model that did not write the change read it, and agrees. It adds that a backup
 |---|---|---|
 | Two cases of `TestTheSeedsChooseTheCluster`: failed seeds cost no time, and silent ones a second | They cost 1 s and 3 s | The first demanded [the bug](bugs/rejected-udp-picks-other-cluster.md). Both still demand the choice at an exact time, and the other cases are unchanged. |
 | `TestADroppedHoldEnds` | `TestAHoldOutlastsItsLastReference`, and `TestTheHoldOfADroppedTransactionEnds` | It demanded [the bug](bugs/dropped-hold-ends.md). The second demands the same as it did, of a transaction. |
+
+## Vetting after a restore, and second foundings
+
+No second reader has seen these yet.
+
+| was | is | why |
+|---|---|---|
+| `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` and `TestARestoreFromTheRollNeedsNoRightClock` [waited for vetting](#a-backup-before-the-first-heartbeats) | They are as they were before that | [The bug](bugs/newcomers-backup-turns-nodes-away.md) that they avoided is fixed. |
+| `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed` founded again beside a running node | It demands that this is refused, pauses the node, and founds again. Its other checks are the same | It demanded [the bug](bugs/second-init-sends-time-back.md). |
+| The mutant "data that the clock has passed" was caught by `TestALaterNodeWaitsUntilNoOlderTransactionCanRead` | `TestANodeWhoseDataMayBeAheadIsTurnedAway` catches it | The first has a floor, under which [a second guard](bugs/unsplit-range-moves-in-unvetted.md) now masks it. Two other mutants quote new lines. |

@@ -12,6 +12,9 @@ refuse the one would refuse the other for good, so we chose between them. These 
 | c is cut off. a and b commit changes, a dies, and b is put back with its memory. | b was suspended, and a died. | P8 has b and c serve in the twin, so the fault loses what no roll has covered. Time does not go back, however quickly b runs again, because c or the keepers have kept it. |
 | Node x has notaries a, b and c. It acknowledged a write that only a and c recorded, and the disks of x and a were then put back. | x, a and b lost power, and c was destroyed. | Serve, so P4 and P7 need notaries that remember. |
 
+Two mistakes of an operator have such twins too: [starting members that were called lost](bugs/lost-members-serve-again.md), and
+[a second `init` while no node runs](bugs/second-init-sends-time-back.md).
+
 A gateway or storage node that has seen a later timestamp or fence does notice. The members do not
 stop on its word, because one stolen certificate could then stop the cluster.
 
