@@ -23,4 +23,5 @@ The storage node's own marker has the same kind of name. It holds stamps that ar
 **Cost.** None was found.
 
 **Tests.** `TestAMarkerBindsNoNodeOfAnotherFounding` and `TestAKeeperTakesNoRollOfAnotherFoundingAndShowsItNone`, with three mutants. `init --ids-above` now needs a floor for timestamps,
-with which IDs come from the time. So the first scene was played with a floor, and with `--ids-above 4000000000000000`, which still makes them repeat.
+with which IDs come from the time and seldom repeat. So the first scene is refused at its `init`, and with a floor it passed even on 0.3.0. It was therefore played with members of 0.3.0,
+whose IDs do repeat, and only the keepers or storage nodes of the fix.
