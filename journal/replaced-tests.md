@@ -1920,3 +1920,13 @@ No second reader has seen these yet.
 | `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` and `TestARestoreFromTheRollNeedsNoRightClock` [waited for vetting](#a-backup-before-the-first-heartbeats) | They are as they were before that | [The bug](bugs/newcomers-backup-turns-nodes-away.md) that they avoided is fixed. |
 | `TestInitTakesNoReferenceNodeThatAnotherFoundingHasServed` founded again beside a running node | It demands that this is refused, pauses the node, and founds again. Its other checks are the same | It demanded [the bug](bugs/second-init-sends-time-back.md). |
 | The mutant "data that the clock has passed" was caught by `TestALaterNodeWaitsUntilNoOlderTransactionCanRead` | `TestANodeWhoseDataMayBeAheadIsTurnedAway` catches it | The first has a floor, under which [a second guard](bugs/unsplit-range-moves-in-unvetted.md) now masks it. Two other mutants quote new lines. |
+
+## The clock's lead
+
+No second reader has checked these yet.
+
+| change | why |
+|---|---|
+| `TestTheLoggedLeadOnlyFalls` in `placement` is deleted. | It asserted [the bug](bugs/moved-in-lead-forgotten.md): that the leader's clock alone lowers the lead, and nothing raises it. In `groupsim`, `TestOneWrongClockDoesNotChangeTheLoggedLead` shows that one slow clock does not raise it, and `TestSlowClocksThrowTimeAheadOnlyIfNoLeaderSeesThemSetRight` that it falls. |
+| `TestANewClusterBeginsAboveAnotherOracle` gives `--timestamps-above` in two commands that had none. | [Both flags need it now](bugs/misread-floor-is-taken.md). The commands must end as before, and the test also demands that refusal. |
+| Five mutants of the lead and of the kept time quote new lines. | They remove the same safeguards, and the same tests catch them. |

@@ -51,6 +51,8 @@ A keeper that has held its roll all along was not put back, so the horizon is a 
 A restore without a roll must begin above every earlier restore, so it adds the founding's lead, which an early backup can bring back. Release 0.3.0 did so for ever.
 A fixed date would not do: a restore on the day before would bring the whole lead back. So every lead fades by 1 ms in 5 s, the founding's only after a month. A leader sheds a lead at least 50 times as fast.
 
+A restore by the roll adds it too, since an earlier restore may have heard no keeper. Without a lead, right clocks cover that generation. With one, timestamps went back by 33 s in the simulator.
+
 **The cost.** A group sheds nothing while its members run without a leader. If that lasts 14 hours, and disks or an earlier backup are then put back, the fading has used up a margin of 10 s.
 
 ## What cannot be mended

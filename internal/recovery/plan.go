@@ -315,10 +315,13 @@ func (s Survey) plan(
 	}
 	p.HoldsDeletions = placement.HoldsDeletions(state.Records)
 	p.Wait = waitForClocks(clockMillis, membersMillis, wallMillis)
-	leadMillis := state.Lead().AddedTo(wallMillis) - wallMillis
+	leadMillis := withLeads(state, wallMillis) - wallMillis
+	if s.isRestore {
+		// An earlier restore may have had that lead, and have heard no keeper (isAbandoned).
+		clockMillis = max(clockMillis, state.FirstLead().AddedTo(wallMillis))
+	}
 	if !call.missesNoRoll() {
 		var untilOffBy time.Duration
-		leadMillis = withLeads(state, wallMillis) - wallMillis
 		clockMillis = max(clockMillis, withLeads(state, wallMillis))
 		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis, state.FirstLead())
 		p.Wait += untilOffBy + guessWait

@@ -35,6 +35,9 @@ func TestEachRuleOfTheLeadIsNeeded(t *testing.T) {
 			"TestFastKeepersNeither", "no answer"},
 		"a leap of IDs is not logged": {leadGo, "encode(s.IDs - floor)", "nil",
 			"TestRestoresOfAnyBackups/leap", "IDs go back"},
+		"a restore by the roll has no lead": {planGo,
+			"max(clockMillis, state.FirstLead().AddedTo(wallMillis))", "max(clockMillis, 0)",
+			"TestARestoreByAnAbandonedRoll", "P1"},
 		"a restore has only the first lead": {planGo, "max(state.Lead().AddedTo(wallMillis)",
 			"max(wallMillis", "TestARestoreAllowsForALead", "P1"},
 	} {

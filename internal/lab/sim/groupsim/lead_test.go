@@ -264,3 +264,22 @@ func TestARestoreByTheRollAddsNoAgeToHighIDs(t *testing.T) {
 		}
 	})
 }
+
+// A backup from before the roll is restored while the keepers are off. So that generation has the
+// first lead and no horizon, and the next restore finds a roll that seems to bound everything.
+func TestARestoreByAnAbandonedRollAllowsForTheFirstLead(t *testing.T) {
+	playAhead(t, func(s scene) {
+		backup := s.Leader().node.State()
+		s.keepRoll(3)
+		setDown(true, s.keepers...)
+		s.restoreWithoutRoll(backup)
+		s.Run(time.Minute)
+		s.loseMembers()
+		setDown(false, s.keepers...)
+		s.restartKeepers()
+		if err := s.restoreByRoll(s.Members[0], backup); err != nil {
+			t.Fatal(err)
+		}
+		s.resumeAfterPowerCut()
+	})
+}
