@@ -1930,3 +1930,10 @@ No second reader has checked these yet.
 | `TestTheLoggedLeadOnlyFalls` in `placement` is deleted. | It asserted [the bug](bugs/moved-in-lead-forgotten.md): that the leader's clock alone lowers the lead, and nothing raises it. In `groupsim`, `TestOneWrongClockDoesNotChangeTheLoggedLead` shows that one slow clock does not raise it, and `TestSlowClocksThrowTimeAheadOnlyIfNoLeaderSeesThemSetRight` that it falls. |
 | `TestANewClusterBeginsAboveAnotherOracle` gives `--timestamps-above` in two commands that had none. | [Both flags need it now](bugs/misread-floor-is-taken.md). The commands must end as before, and the test also demands that refusal. |
 | Five mutants of the lead and of the kept time quote new lines. | They remove the same safeguards, and the same tests catch them. |
+
+## Backups without a roll
+
+| was | is | why |
+|---|---|---|
+| The shared `backup` of package `recovery` had no ledger. | It has an empty one. | Seven tests demanded that a restore trusts the keepers' roll beside a backup without one, which is [the bug](bugs/refused-keepers-vouch-for-old-roll.md). No assertion has changed. `TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord` has the old backup. |
+| Torture's `needless-commands` took a backup at once. | With keepers, it first waits for the roll, as `restore` did. | A later restore may draw that backup, and torture's operator gives up no disk beside keepers. |

@@ -17,6 +17,8 @@ func TestEachSafeguardOfKeepersIsMissedWhenRemoved(t *testing.T) {
 			"muster.Excludes(0) && false {", "gave node 2 up"},
 		{registry, "TestAKeeperIsAccounted", "witness.go", " && !record.Can(protocol.KeepsRoll)",
 			"", "tells nothing"},
+		{"internal/recovery", "TestARollThatAGroupMay", "roll.go", "s.isRestore && !hasRoll",
+			"hasRoll && false", "a backup without a roll"},
 		{"internal/recovery", "TestARollThatAGroupMay", "roll.go", "n.IsRemoved &&", "false &&",
 			"a removed keeper"},
 		{"internal/keeper", "TestADirectoryThat", "disk.go",

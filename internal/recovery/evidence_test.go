@@ -33,13 +33,16 @@ func TestARollThatALaterGenerationHasAbandonedBoundsNothing(t *testing.T) {
 }
 
 func TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord(t *testing.T) {
+	withoutRoll := backup
+	withoutRoll.Records = nil
 	for name, c := range map[string]struct {
 		backup    leadership.State
 		isRemoved bool
 		isAsked   bool
 	}{
-		"nothing amiss":    {backup, false, false},
-		"a removed keeper": {backup, true, true},
+		"nothing amiss":           {backup, false, false},
+		"a backup without a roll": {withoutRoll, false, true},
+		"a removed keeper":        {backup, true, true},
 	} {
 		k := newKeepers(t)
 		k.OffByMillis = 0

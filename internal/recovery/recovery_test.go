@@ -35,7 +35,8 @@ var (
 		IDs:         500,
 		ClockMillis: now - 24*hour,
 		Ceiling:     timestamp.At(now - 24*hour + 3000),
-		Records:     map[string][]byte{"key": []byte("value")},
+		// The ledger names no roll, so each test may give the keepers any, or none.
+		Records: map[string][]byte{"key": []byte("value"), leadership.LedgerKey: []byte("{}")},
 	}
 )
 

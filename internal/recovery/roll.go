@@ -320,20 +320,22 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && isAnyKept
 	c.IsConclusive = c.IsConclusive && !s.isAbandoned(c.newest, source)
-	c.mayBeBypassed = s.mayBeBypassed(*state, counted)
+	c.mayBeBypassed = s.mayBeBypassed(source, *state, counted)
 	return c, nil
 }
 
-// mayBeBypassed says whether a group may have gone on out of the keepers' sight. A keeper may know
-// of its removal although the newest roll does not, so the group has done without that roll since.
-func (s Survey) mayBeBypassed(rolled leadership.State, keepers []uint64) bool {
+// mayBeBypassed says whether a group may have gone on out of the keepers' sight. An earlier restore
+// of a backup that has no roll may have begun one, and never reached them. And a keeper may know of
+// its removal although the newest roll does not, so the group has done without that roll since.
+func (s Survey) mayBeBypassed(source, rolled leadership.State, keepers []uint64) bool {
 	for addr, n := range s.Nodes {
 		isKeeper := s.isNodeOf(rolled, addr) && slices.Contains(keepers, n.Node)
 		if isKeeper && n.IsRemoved && !registry.IsGivenUp(rolled.Records, rangemap.NodeID(n.Node)) {
 			return true
 		}
 	}
-	return false
+	_, hasRoll := roll.LedgerIn(source.Records)
+	return s.isRestore && !hasRoll
 }
 
 // noteLostDecisions tells the operator if a later roll shows that the plan does lose something.

@@ -54,7 +54,8 @@
 // time by which the old group had stopped. A keeper that is off may also come back, and has made no
 // promise. So a recovery refuses until over half of the keepers answer, or the disks of all the
 // others are given up. Even those that answer may have been removed since, and then bind nobody.
-// So whenever a later roll may be missing, the silent members' disks must be given up too.
+// So whenever a later roll may be missing, the silent members' disks must be given up too. The same
+// holds for a backup that has no roll, from which a group may have begun that no keeper knows of.
 //
 // spec/roll.pml checks these rules, and journal/roll.md has the options that were rejected.
 package roll

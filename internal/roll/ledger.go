@@ -32,6 +32,11 @@ func LedgerIn(records map[string][]byte) (l Ledger, found bool) {
 	return l, json.Unmarshal(records[LedgerKey], &l) == nil
 }
 
+// MayBegin says whether a log that has no roll gets one as soon as its nodes answer the leader.
+func MayBegin(state leadership.State, contents Contents) bool {
+	return state.ActiveFormatLevel() >= FormatLevel && mayBegin(contents.Nodes)
+}
+
 // Inherit returns a copy of the records with which a new generation goes on from the newest roll.
 // Its horizon is its floor, so it hands nothing out until it has settled a roll of its own.
 func Inherit(state leadership.State, newest Roll, switchedOff []uint64) map[string][]byte {

@@ -61,6 +61,7 @@ func (s *Server) backup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.awaitFirstRoll(r.Context())
 	return member.WithoutSecret(s.member.State()), term.Confirm(r.Context())
 }
 

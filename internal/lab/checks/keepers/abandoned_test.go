@@ -50,6 +50,37 @@ func (s *scene) restoreMustDistrustTheRoll(backup string) {
 	})
 }
 
+// An earlier restore of the same backup may have begun a group that never reached the keepers.
+func TestKeepersCannotVouchForABackupThatHasNoRoll(t *testing.T) {
+	t.Parallel()
+	s := &scene{Cluster: labtest.Start(t, cluster.Config{TLS: true}), t: t}
+	backup := s.backUp()
+	for range 3 {
+		n, err := s.Add(cluster.Keeper)
+		s.must(err)
+		s.revive(n)
+	}
+	s.awaitHolders(s.Keepers...)
+	s.loseMembers()
+	s.restoreMustDistrustTheRoll(backup)
+}
+
+func TestABackupJustAfterTheThirdKeeperHasTheRoll(t *testing.T) {
+	t.Parallel()
+	s := &scene{Cluster: labtest.Start(t, cluster.Config{TLS: true, Faulty: true}), t: t}
+	for range 3 {
+		n, err := s.Add(cluster.Keeper)
+		s.must(err)
+		s.revive(n)
+	}
+	for _, n := range s.Keepers {
+		s.awaitNewID(n)
+	}
+	if ledger := s.ledger(); len(ledger.Latest.Keepers) == 0 {
+		t.Error("the backup has no roll")
+	}
+}
+
 func TestAKeeperThatIsRefusedTellsARecoveryOfThatGeneration(t *testing.T) {
 	s := start(t, cluster.Config{})
 	backup := s.backUp()
