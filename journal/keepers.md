@@ -30,6 +30,8 @@ Only the chosen ones were built. The others were weighed on the code as it stood
 if the new generation has forgotten it. A keeper takes part in nothing, so the first sketch would have sent a heartbeat, ended the wait, and let the nodes that were given up serve old data. It now makes the same
 check, by the highest ballot in any roll that it has held. That is stored apart, because the new generation's roll replaces the one that had it.
 
+That check was not enough, since it cannot fire in a generation that waits for the keeper. A keeper now [testifies as a storage node does](bugs/returning-keeper-undoes-rebuild.md).
+
 **A keeper is on no muster.** A rebuild lists the nodes that it surveyed, and after a restore without a roll the others are shut out. Keepers are exempt.
 
 ## What is left
@@ -37,6 +39,6 @@ check, by the highest ballot in any roll that it has held. That is stored apart,
 - A recovery needs all of three keepers, as it does of three storage nodes. With one silent, it asks for the time again. A trial by another model pointed that out, and that the remedy for
   three emptied keepers was to empty them. They now get a warning of their own.
 - A stolen `store` certificate can pose as three keepers in a cluster that has no roll, and then stop its timestamps until they are removed.
-- A keeper has no metrics but its build and its certificate, and no alert names it. `status` warns of one that is away.
+- A keeper has no metrics but its build and its certificate. The leader's [tell of one that is away](bugs/dead-keepers-raise-no-alert.md).
 - The dashboard does not draw keepers.
-- The model and the group's simulator know keepers only as such, so they needed no change. The new process is tested by scenes.
+- The group's simulator knows keepers only as such. The process is tested by scenes and by torture, whose faults strike keepers only between recoveries.
