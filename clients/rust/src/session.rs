@@ -33,7 +33,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 pub(crate) struct Session {
     pub(crate) path: PathBuf,
     process: u32,
-    /// The session of a forked child. The parent never writes this, so a fork cannot leave it locked.
+    /// The session of a forked child. The parent never writes it, so a fork cannot leave it locked.
     successor: RwLock<Option<Arc<Session>>>,
     history: Arc<History>,
     state: Mutex<State>,
