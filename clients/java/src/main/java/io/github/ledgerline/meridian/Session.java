@@ -45,6 +45,8 @@ final class Session {
   private static final int MAX_LOOKUP_BYTES = 32 << 10;
   private static final int MAX_WAITING = 1 << 17;
   private static final long RECONNECT_MILLIS = 5;
+  /** On a full heap, a caller whose write has failed may be unable even to wake the reader. */
+  private static final long SPOILED_CHECK_MILLIS = 100;
   /** A constant field is made with its class, so using this needs no memory. */
   private static final String SHORT_OF_MEMORY = "the client's own thread has been short of memory";
 
@@ -72,6 +74,9 @@ final class Session {
   // The session's monitor guards the rest. The channel is null until the agent's Welcome.
   private SocketChannel channel;
   private final ByteBuffer out = ByteBuffer.allocateDirect(128 << 10).order(LITTLE_ENDIAN);
+  /** Says that requests may have been entered as open, and not written. */
+  private boolean isSpoiled;
+
   private boolean isClosed;
   private long cluster;
   private long highest;
@@ -147,33 +152,21 @@ final class Session {
 
   /** The channel does not block, so a caller's interrupt cannot close it. */
   private synchronized void flush() {
-    try {
-      if (channel != null) {
-        putRequests();
-        if (out.flip().hasRemaining()) {
-          channel.write(out);
-        }
-        if (out.hasRemaining()) {
-          endConnection();
-        }
-      }
-    } catch (IOException ended) {
-      channel = null; // The reader sees that too.
-    } catch (RuntimeException | Error halfDone) {
-      endConnection();
-    } finally {
+    if (channel == null || isSpoiled) {
       out.clear();
+      return;
     }
-  }
-
-  private void endConnection() {
-    SocketChannel ended = channel;
-    channel = null;
+    isSpoiled = true;
     try {
-      ended.shutdownInput(); // This wakes the reader, which connects again.
-    } catch (IOException closed) {
-      // The reader has ended it already.
+      putRequests();
+      if (out.flip().hasRemaining()) {
+        channel.write(out);
+      }
+      isSpoiled = out.hasRemaining();
+    } catch (IOException | RuntimeException | Error halfDone) {
+      // The reader finds the connection spoiled, and makes another.
     }
+    out.clear();
   }
 
   private void putRequests() {
@@ -220,6 +213,8 @@ final class Session {
   /** Makes all that was open wait to be sent again. */
   private synchronized void takeBack() {
     channel = null;
+    isSpoiled = false;
+    out.clear();
     isChecking = false;
     reported = 0;
     asks.values().forEach(ask -> gathered.addAll(ask.calls));
@@ -239,6 +234,10 @@ final class Session {
       queued.forEach(lookup -> failed.add(lookup.route));
     }
     failed.forEach(result -> result.completeExceptionally(new MeridianException(why)));
+  }
+
+  private synchronized boolean isSpoiled() {
+    return isSpoiled;
   }
 
   private synchronized boolean isClosed() {
@@ -284,8 +283,9 @@ final class Session {
       // An agent that refuses us may have closed its end already. Its reason can still be read.
     }
     for (in.clear(); !Thread.currentThread().isInterrupted(); in.compact()) {
-      selector.select(key -> {});
-      if (connection.read(in) < 0) {
+      selector.select(key -> {}, SPOILED_CHECK_MILLIS);
+      int readBytes = connection.read(in);
+      if (readBytes < 0) {
         throw new EOFException("the connection ended");
       }
       in.flip();
@@ -293,6 +293,10 @@ final class Session {
         take(connection, frame);
       }
       flush();
+      // An agent's last frames may give its reason for a failed write, so they are read first.
+      if (readBytes == 0 && isSpoiled()) {
+        throw new IOException("a write has failed");
+      }
     }
   }
 
