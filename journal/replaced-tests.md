@@ -1937,3 +1937,7 @@ No second reader has checked these yet.
 |---|---|---|
 | The shared `backup` of package `recovery` had no ledger. | It has an empty one. | Seven tests demanded that a restore trusts the keepers' roll beside a backup without one, which is [the bug](bugs/refused-keepers-vouch-for-old-roll.md). No assertion has changed. `TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord` has the old backup. |
 | Torture's `needless-commands` took a backup at once. | With keepers, it first waits for the roll, as `restore` did. | A later restore may draw that backup, and torture's operator gives up no disk beside keepers. |
+## A safe point that no roll has
+
+`TestNodesCollectOnlyAtASafePointThatTheRollHas` raised the safe point while the keepers were away, and demanded that this succeeds, which
+was [the bug](bugs/restore-lowers-safe-point.md). It now demands that the raise is made and not confirmed. Its other assertions are the same.

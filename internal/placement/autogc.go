@@ -73,6 +73,9 @@ func (c *collector) ChangeGCPolicy(ctx context.Context, edit func(*gc.Policy)) e
 		if err != nil {
 			return err
 		}
+		if !record.IsOn() {
+			record.Samples = nil // They have aged meanwhile, and would end every snapshot at once.
+		}
 		edit(&record.Policy)
 		if err := record.Check(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -220,7 +223,8 @@ func (c *collector) GC(ctx context.Context) (GCState, error) {
 	}
 	var nodesErr error
 	state.HasStockNodes, nodesErr = c.storage.someNodeLacks(protocol.SearchesLocks)
-	return state, c.log.Shown(ctx, cmp.Or(err, pointsErr, pastErr, nodesErr))
+	err = c.onceRolled(ctx, points.Collected, cmp.Or(err, pointsErr, pastErr, nodesErr))
+	return state, c.log.Shown(ctx, err)
 }
 
 // GCOverdue is GCState.Overdue, without a quorum check.

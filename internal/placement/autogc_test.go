@@ -105,6 +105,24 @@ func TestTheSafePointFollowsTheLifetimeAndTheHolds(t *testing.T) {
 	}
 }
 
+func TestCollectionBeginsOneLifetimeAfterItIsSwitchedOnAgain(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	s := newGCScene(newGroup(t))
+	labtest.Must(t, s.shorten(0))
+	s.after(30)
+	labtest.Must(t, s.leader.ChangeGCPolicy(s.ctx, func(p *gc.Policy) { p.Lifetime = 0 }))
+	kept := s.after(30).SafePoint
+	labtest.Must(t, s.shorten(0))
+	if point := s.after(8).SafePoint; point != kept {
+		t.Errorf("within the lifetime, the safe point has moved from %d to %d", kept, point)
+	}
+	if point := s.after(8).SafePoint; point == kept {
+		t.Error("after the lifetime, the safe point has not moved")
+	}
+}
+
 func TestANewLeaderWaitsForHoldsAndRepeatsNoSearch(t *testing.T) {
 	if seeded.Replayed(t) {
 		return

@@ -46,6 +46,7 @@ type collectorLog interface {
 	Shown(ctx context.Context, outcome error) error
 	OnceProtected(ctx context.Context, outcome error) error
 	awaitShownSaved(ctx context.Context) error
+	AwaitRoll(ctx context.Context) error
 }
 
 // collectorStorage is what is known of the storage nodes and their ranges.

@@ -76,7 +76,9 @@ func TestNodesCollectOnlyAtASafePointThatTheRollHas(t *testing.T) {
 	s.membersKeepUp.Store(true)
 	s.keepersAreAway.Store(true)
 	point, err := s.leader.RaiseSafePoint(s.ctx, uint64(s.now()))
-	labtest.Must(t, err)
+	if err == nil || point == 0 {
+		t.Fatalf("without the keepers, a raise to %d ends with: %v", point, err)
+	}
 	searchedWith := func(ledger roll.Ledger) uint64 {
 		encoded, _ := json.Marshal(ledger)
 		records := map[string][]byte{roll.LedgerKey: encoded}

@@ -59,11 +59,19 @@ func (j *savedJudge) toldSafePoint(what string, safePoint uint64, err error) {
 	j.told(what, err, safePoint <= kept.Collected, "a recovery")
 }
 
+// toldRolledSafePoint is for one at which its reader may collect, or below which it sets no hold.
+func (j *savedJudge) toldRolledSafePoint(what string, safePoint uint64, err error) {
+	j.toldSafePoint(what, safePoint, err)
+	var kept struct{ Collected uint64 }
+	labtest.Must(j.t, registry.DecodeRecord(*j.rolled.Load(), "placement/safe-points", &kept))
+	j.told(what, err, safePoint <= kept.Collected, "a restore")
+}
+
 func (j *savedJudge) readSafePoints() {
 	safePoint, err := j.leader.SafePoint(j.ctx)
-	j.toldSafePoint("a client's safe point", safePoint, err)
+	j.toldRolledSafePoint("a client's safe point", safePoint, err)
 	state, err := j.leader.GC(j.ctx)
-	j.toldSafePoint("an operator's safe point", uint64(state.SafePoint), err)
+	j.toldRolledSafePoint("an operator's safe point", uint64(state.SafePoint), err)
 	clearance, err := j.leader.ReportLocks(j.ctx, protocol.LockReport{Node: 1})
 	j.toldSafePoint("a node's safe point", clearance.Searching, err)
 }
@@ -161,7 +169,7 @@ func TestWhateverWasToldSurvivesEachRecoveryThatClaimsToKeepIt(t *testing.T) {
 			},
 			func() {
 				raised, err := j.leader.RaiseSafePoint(j.ctx, uint64(j.now())+uint64(step))
-				j.toldSafePoint("a raised safe point", raised, err)
+				j.toldRolledSafePoint("a raised safe point", raised, err)
 			},
 			j.readSafePoints, j.putAndReadEtcdKey, j.listNodes,
 			func() { j.pause(random.IntN(2) == 0) },
