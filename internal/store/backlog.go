@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // A copy holds a range as it was at one index of its log, and the recipient needs every later entry
@@ -13,8 +15,9 @@ import (
 // is filling, beyond maxLogBytes.
 
 // maxBacklogBytes bounds the logs that one node keeps in memory for that purpose, all together. A
-// range of 256 MB that is written at 20 MB/s and copied at 10 MB/s needs 512 MB.
-const maxBacklogBytes = 1 << 30
+// range of 256 MB that is written at 20 MB/s and copied at 10 MB/s needs 512 MB. A node of under
+// 4 GiB cannot afford that much, since it would be killed.
+var maxBacklogBytes = int(min(1<<30, machine.MemoryBytes()/4))
 
 // backlogStart returns the index after which the log is needed by a replica that is being filled,
 // or the highest number if there is no such replica.

@@ -28,6 +28,11 @@ type write struct {
 func (s *ranges) Propose(
 	ctx context.Context, route kvapi.Route, command []byte,
 ) (written mvcc.Result, err error) {
+	leave, err := s.largeWrites.enter(ctx, route.GetRegionId(), len(command))
+	if err != nil {
+		return mvcc.Result{}, err
+	}
+	defer leave()
 	w := &write{route: route, command: command}
 	w.request, _ = mvcc.Decode(command)
 	err = s.with(func(p *process) (err error) {

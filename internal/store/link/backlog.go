@@ -1,13 +1,15 @@
 package link
 
+import "github.com/ledgerline/meridian/internal/machine"
+
 // A peer that asks questions and never reads the answers fills its queue, and one certificate can
 // register thousands of nodes. So the queues of a certificate's nodes also have a bound together.
 
 // maxBacklogBytes is that bound. Beyond it, room is made at the cost of the nodes that have been
 // stuck for longest. So where a whole cluster shares one certificate, nodes that hang do not cut
 // off the others. The fullest queue would be the wrong one to drop: one large append can make a
-// healthy node's the fullest.
-const maxBacklogBytes = 256 << 20
+// healthy node's the fullest. A node of under 2 GiB has a lower bound.
+var maxBacklogBytes = int(min(256<<20, machine.MemoryBytes()/8))
 
 // backlog is what waits to be sent to the nodes of one certificate. Mesh.mu guards it, and must be
 // held for every function in this file.
