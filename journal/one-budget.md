@@ -8,7 +8,7 @@ what else the process had open ([full-port-ends-storage-node](bugs/full-port-end
 answers. Large requests wait before they are read, and large answers before they are built. From three quarters on, new calls are refused.
 At the limit, the identity that holds the most loses a connection. Callers get the descriptors that the disk and the dialled peers leave.
 
-The fractions are chosen, not measured. The options below were argued, and only the chosen ones were built.
+The fractions are chosen, not measured. Options without a result were only argued.
 
 ## Large requests
 
@@ -26,6 +26,14 @@ about forty methods, kept by hand.
 
 A waiting request holds a window of 1 MiB. Checking the memory in use when it arrives does not bound that: thousands pass the check while
 each has sent 16 KiB. So places to wait in are counted.
+
+Two first versions failed under 100 gateways with 16 Puts of 900 kB each, at three nodes of 1 GiB on five shared cores (one run each):
+
+| version | result |
+|---|---|
+| Only requests over 1 MiB wait | Two nodes were killed. A write in service has three or four copies, so 128 MiB of charges were up to 900 MB of heap. |
+| Requests over 16 KiB wait too, and the surplus is refused at once | The heap stayed near 320 MB, but the load had not ended after 100 s. Gateways repeat a refusal within 128 ms, with its whole value. |
+| **The surplus is dropped as it arrives, and refused at a bounded rate** | The same heap. 772 of 1,600 Puts landed, and the rest failed at their deadline. |
 
 ## Answers to HTTP
 
@@ -50,4 +58,5 @@ can have millions. Instead an identity has 8 reads under way at a member, read o
 
 ## What is still outside
 
+A node of 1 GiB still peaks at 750 to 960 MB under these loads, since the collector lets garbage reach nine tenths of its memory.
 Members and admins are not counted. Nor are socket and TLS buffers, beyond a connection's price. The agent has no port.

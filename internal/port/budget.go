@@ -36,7 +36,7 @@ type budget struct {
 	limitBytes [memoryKinds]int64
 	// heldBytes is the sum over their accounts.
 	heldBytes [memoryKinds]atomic.Int64
-	large     *largeRequests
+	lanes     *lanes
 
 	mu sync.Mutex
 	// freed is nil unless a call waits for room. It is closed when a large answer has left.
@@ -50,7 +50,7 @@ func newBudget(memoryBytes int64) *budget {
 		requests: max(memoryBytes/6, 4*maxMessageBytes),
 		answers:  max(memoryBytes/4, 2*MaxAnswerBytes),
 	}}
-	b.large = newLargeRequests(b.limitBytes[requests] / 4)
+	b.lanes = newLanes(b.limitBytes[requests] / 8)
 	return b
 }
 

@@ -89,8 +89,8 @@ type account struct {
 	heldBytes [memoryKinds]atomic.Int64
 	// semaphores has a semaphore for each of the costly methods.
 	semaphores sync.Map
-	// large is nil until the identity has sent a large request.
-	large atomic.Pointer[largeRequests]
+	// lanes is nil until the identity has sent a large request.
+	lanes atomic.Pointer[lanes]
 }
 
 // isTrusted says that no limit on memory applies. Members and admins are trusted with the whole

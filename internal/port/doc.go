@@ -64,8 +64,9 @@
 //   - All callers' requests may take a sixth of the process's memory, and their answers a quarter,
 //     but at least 64 and 128 MiB. One identity gets at most five eighths of each. From three
 //     quarters on, a gRPC call gets ResourceExhausted unless its connection holds under 64 KiB.
-//   - At a storage node, requests of over 1 MiB are read only while those take under a quarter of
-//     that budget, or an eighth for one identity. A bounded number wait, and the rest are refused.
+//   - At a storage node, an eighth of that budget is served at once of the requests over 1 MiB,
+//     and another of those over 16 KiB. One identity gets half of each. A bounded number wait, and
+//     the rest are dropped, and refused after a second or more.
 //   - Reads of the admin API that need the leader run 8 at once, and scrapes 4. Others wait for
 //     2 s, and then get the status 429. An HTTP caller that stops reading is cut off in a minute.
 //   - Requests count at their unpacked and decoded size. Two of over 32 KiB are unpacked at once,
