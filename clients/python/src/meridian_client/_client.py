@@ -12,7 +12,7 @@ from typing import Any, Iterator
 from . import _wire as wire
 from ._calls import BlockingCall, FutureCall, Request, Snapshot
 from ._exchange import History
-from ._session import Session
+from ._session import FORKED, Session
 from ._wire import MeridianError, Route
 
 DEFAULT_SOCKET = "/run/meridian-agent/agent.sock"
@@ -82,6 +82,7 @@ class Client:
         snapshot = Snapshot(operator.index(timestamp))
         try:
             session.submit(snapshot)
+            session.await_holds_told()
             return Hold(session, snapshot)
         except BaseException:
             session.withdraw(snapshot)  # The caller gets nothing that it could release.
@@ -129,6 +130,8 @@ class Client:
         finally:
             if outcome is None:
                 session.withdraw(call)
+        if session.process != os.getpid():  # Under gevent, the parent's copy returns the outcome.
+            raise MeridianError(FORKED)
         if outcome is None:
             raise TimeoutError(f"no answer within {timeout} s from the agent at {self._path}: "
                                f"{session.trouble}")
@@ -158,6 +161,7 @@ class Hold:
     def release(self) -> None:
         """Does nothing the second time, or in the child of a fork."""
         self._session.withdraw(self._snapshot)
+        self._session.await_holds_told()
 
     def __enter__(self) -> Hold:
         return self

@@ -44,6 +44,8 @@ class _OpenLookup(NamedTuple):
 class Exchange:
     def __init__(self, history: History) -> None:
         self.is_welcomed = False
+        self.reported = 0
+        """The oldest hold, as the agent has been told it."""
         self._history = history
         self._serials = itertools.count(1)
         self._frames = bytearray()
@@ -52,7 +54,6 @@ class Exchange:
         self._queued: OrderedDict[Call, Lookup] = OrderedDict()
         self._asks: dict[int, _Ask] = {}
         self._lookups: dict[int, _OpenLookup] = {}
-        self._reported = 0
         self._is_checking = False
 
     def add(self, call: Call) -> None:
@@ -70,8 +71,8 @@ class Exchange:
                 self._frames += wire.frame(wire.CANCEL, serial)
 
     def frames_to_send(self, oldest_hold: int) -> bytearray:
-        if self.is_welcomed and oldest_hold != self._reported and not self._is_checking:
-            self._reported = oldest_hold
+        if self.is_welcomed and oldest_hold != self.reported and not self._is_checking:
+            self.reported = oldest_hold
             self._is_checking = True
             self._frames += wire.frame(wire.CHECK, oldest_hold)
         self._open_asks()

@@ -15,6 +15,7 @@ from __future__ import annotations
 import _thread
 import contextlib
 import os
+import sys
 import threading
 import time
 from collections import deque
@@ -27,8 +28,10 @@ from ._wire import MeridianError
 
 MAX_WAITING = 1 << 17
 RECONNECT_SECONDS = 0.005
+TELLING_SECONDS = 0.1
 
 _CLOSED = "the client is closed"
+FORKED = "the process has forked while this call was waiting"
 
 
 class Session:
@@ -48,6 +51,7 @@ class Session:
         self._calls: dict[Call, None] = {}  # It keeps their order.
         self._snapshots: set[Snapshot] = set()
         self._oldest: int | None = 0  # None means that it has to be found again.
+        self._has_told_holds = True
 
     def submit(self, item: Call | Snapshot) -> None:
         if self._is_closed:
@@ -65,6 +69,17 @@ class Session:
         if self.process == os.getpid() and not self._is_closed:
             self._inbox.append(item)
             self._wake()
+
+    def await_holds_told(self) -> None:
+        """Lets the session's thread tell the agent of the holds, if it could not do so later.
+
+        Unless it is given --enable-threads, uWSGI runs no thread between two requests.
+        """
+        if getattr(sys.modules.get("uwsgi"), "has_threads", True) or self.is_own_thread():
+            return
+        deadline = time.monotonic() + TELLING_SECONDS
+        while (self._inbox or not self._has_told_holds) and time.monotonic() < deadline:
+            time.sleep(0)
 
     def close(self) -> None:
         self._is_closed = True
@@ -110,14 +125,14 @@ class Session:
                 self._wake()
 
     def _has_work(self) -> bool:
-        has_holds = bool(self._snapshots) and not self._is_closed
-        return bool(self._inbox or self._calls) or has_holds
+        """Is true of an idle session too, since a later thread might be refused."""
+        return not self._is_closed or bool(self._inbox or self._calls)
 
     def _try_to_serve(self) -> None:
         self._read_inbox(None)
         if self.process != os.getpid():
             self._is_closed = True
-            self._fail_all("the process has forked while this call was waiting")
+            self._fail_all(FORKED)
         elif self._is_closed:
             self._fail_all(_CLOSED)
         else:
@@ -145,6 +160,7 @@ class Session:
             self._read_inbox(exchange)
             if frames := exchange.frames_to_send(self._oldest_hold()):
                 connection.send(frames)
+            self._has_told_holds = exchange.reported == self._oldest_hold()
             # A caller that misses the bell has already changed what is checked after it.
             self._bell = connection.bell
             if not self._inbox and not self._is_closed:
@@ -174,6 +190,7 @@ class Session:
 
     def _note_snapshot(self, snapshot: Snapshot) -> None:
         is_wanted = snapshot.is_wanted
+        self._has_told_holds = False
         if not self._oldest or snapshot.timestamp <= self._oldest:
             self._oldest = None
         if is_wanted:

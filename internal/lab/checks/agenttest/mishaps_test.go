@@ -63,6 +63,7 @@ func TestClientsOutlastMishaps(t *testing.T) {
 		"Python/finalizers": python + "finalizers",
 		"Python/fork_in_c":  python + "fork_in_c",
 		"Python/gevent":     "exec " + debianPython + " mishaps.py gevent",
+		"Python/greenlets":  "exec " + debianPython + " mishaps.py gevent_waiting",
 		"Python/interrupts": python + "interrupts",
 		"Python/memory":     python + "memory",
 		"Python/shortages":  python + "shortages",
@@ -138,6 +139,8 @@ func TestPythonWorkersOfUWSGIKeepTheOrder(t *testing.T) {
 			}
 			users.Wait()
 			l.checkUnique()
+			awaitCount(t, "the idle workers' hold", 0,
+				func() int64 { return int64(s.holds.Oldest()) })
 		})
 	}
 }

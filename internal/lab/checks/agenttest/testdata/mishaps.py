@@ -2,7 +2,7 @@
 
 import sys
 
-if sys.argv[1] == "gevent":
+if sys.argv[1].startswith("gevent"):
     from gevent import monkey
     monkey.patch_all()
 
@@ -181,6 +181,15 @@ def shortages() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     waiting.result(PATIENCE_SECONDS)
     check(client)
+    # Python 3.12.1 starts no thread once the main one has returned. The idle client loses its
+    # connection here, since the agent ends a session at a frame that it does not know.
+    threading.stack_size(1 << 50)
+    client._session()._connection.send(b"\x12\0\x02\xff" + bytes(16))
+    time.sleep(0.2)
+    for _ in range(3):
+        with contextlib.suppress(MeridianError):  # The agent's reason fails any waiting call.
+            client.timestamp()
+    client.timestamp()
     hold_and_wait()
 
 
@@ -212,6 +221,30 @@ def gevent() -> None:
         os._exit(0)
     hold_and_wait()
     assert os.waitpid(child, 0)[1] == 0, "the child has failed"
+
+
+def gevent_waiting() -> None:
+    """Forks while other greenlets' calls have been answered, and have yet to return."""
+    parent = os.getpid()
+
+    def ask(forks: bool) -> None:
+        with contextlib.suppress(MeridianError):
+            report(client.timestamps(1))
+        if forks and os.getpid() == parent and not os.fork():
+            time.sleep(0.05)
+            os._exit(0)
+
+    client.timestamp()
+    for _ in range(10):
+        callers = [threading.Thread(target=ask, args=[n == 0]) for n in range(8)]
+        for caller in callers:
+            caller.start()
+        for caller in callers:
+            caller.join()
+        while os.getpid() != parent:
+            time.sleep(1)  # The child's forking greenlet ends it.
+        os.wait()
+    hold_and_wait()
 
 
 globals()[sys.argv[1]]()

@@ -10,5 +10,7 @@ client.timestamp()
 
 def application(environ: dict[str, Any], start_response: Callable[..., object]) -> list[bytes]:
     first = client.timestamps(int(environ["PATH_INFO"][1:]))[0]
+    with client.hold(first):
+        client.timestamp()
     start_response("200 OK", [])
     return [b"%d" % first]
