@@ -46,6 +46,10 @@ So no rule can both keep the order in the first case, and neither move time nor 
 At first the later of each keeper's two clocks counted here, as it does below the horizon. A restore under slow clocks then waited a needless minute (`TestBesideNamedKeepersThatRanOnSlowClocksKeepTheOrder`).
 A keeper that has held its roll all along was not put back, so the horizon is a bound, and its time is not needed.
 
+The outside check's `all-clocks`, on overloaded cores, then found a stall of 36 s. Every clock had been a day slow and was set right, and a pause came before the keepers' lead was measured again, which happens every 5 s.
+So the keepers seemed far ahead, and the leader waited for the horizon. Now a keeper whose two clocks agree without the lead gets none, unless the group has lost its time or a roll (`TestClocksThatWereJustSetRightDoNotProlongAPause`).
+A true lead looks the same only if that keeper was down for just as long as the lead, to the second. If the members do restart in those 5 s, or the keepers' clocks are set forward during an outage, the wait remains.
+
 ## Retiring a lead
 
 A restore without a roll must begin above every earlier restore, so it adds the founding's lead, which an early backup can bring back. Release 0.3.0 did so for ever.

@@ -238,7 +238,8 @@ func (p *Publisher) lackingFloors(
 func (p *Publisher) believedTime(state leadership.State, mark leadership.Unproven) int64 {
 	var times []int64
 	for id := range p.proof.heard {
-		keptMillis, wallMillis := p.clocksOf(id, state)
+		keptMillis, wallMillis := p.clocksOf(id)
+		wallMillis = state.KeepersLead().AddedTo(wallMillis)
 		if wallMillis <= keptMillis+skewMillis {
 			wallMillis = 0 // It has held its roll all that time, so its disk was not put back.
 		}
@@ -258,16 +259,15 @@ func (p *Publisher) believedTime(state leadership.State, mark leadership.Unprove
 	return millis
 }
 
-// clocksOf returns what a keeper's two clocks say of the group's time when the proof began: how
-// long it has held the newest roll, and its wall clock.
-func (p *Publisher) clocksOf(id uint64, state leadership.State) (keptMillis, wallMillis int64) {
+// clocksOf returns what a keeper's two clocks said when the proof began: one goes by how long it
+// has held the newest roll, and the other is its wall clock.
+func (p *Publisher) clocksOf(id uint64) (keptMillis, wallMillis int64) {
 	f := p.proof
 	keptMillis = f.newest.ClockMillis
 	if said := f.heard[id]; said.version == f.newest.Version {
 		keptMillis += (f.beganAt - said.storedAt).Milliseconds()
 	}
-	wallMillis = f.beganAt.Milliseconds() + p.contact(id).wallOffsetMillis
-	return keptMillis, state.KeepersLead().AddedTo(wallMillis)
+	return keptMillis, f.beganAt.Milliseconds() + p.contact(id).wallOffsetMillis
 }
 
 // keepersTime is the median of the keepers' times. Of each one's two clocks, the later counts.
@@ -279,7 +279,11 @@ func (p *Publisher) keepersTime(
 ) (millis int64, isKnown bool) {
 	var times, keptTimes []int64
 	for id := range p.proof.heard {
-		keptMillis, wallMillis := p.clocksOf(id, state)
+		keptMillis, wallMillis := p.clocksOf(id)
+		// Two clocks that agree without the lead show that it is gone, as when they were set right.
+		if isOwnSuspect || max(wallMillis-keptMillis, keptMillis-wallMillis) > skewMillis {
+			wallMillis = state.KeepersLead().AddedTo(wallMillis)
+		}
 		times = append(times, max(keptMillis, wallMillis))
 		keptTimes = append(keptTimes, keptMillis)
 	}

@@ -283,3 +283,18 @@ func TestARestoreByAnAbandonedRollAllowsForTheFirstLead(t *testing.T) {
 		s.resumeAfterPowerCut()
 	})
 }
+
+// The keepers' clocks are read only when the roll is renewed, so their logged lead is still false.
+func TestClocksThatWereJustSetRightDoNotProlongAPause(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		_, b, c := s.three()
+		s.setEveryWallClockBack(time.Hour)
+		s.Run(6 * time.Second)
+		c.Kill()
+		s.Run(time.Second)
+		b.Freeze(3*time.Second, false)
+		s.setEveryWallClockBack(0)
+		s.Run(3 * time.Second)
+		s.mustServe(2 * time.Second)
+	})
+}
