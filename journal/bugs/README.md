@@ -45,6 +45,16 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [two-fleets](two-fleets.md): a frontend paced only one of two identities at a time.
 - [unapplied-demotion](unapplied-demotion.md): a deposed leader passed the quorum check.
 - [vote-back](vote-back.md): a member that was paused stays without its vote for up to a minute.
+- [backlog-keeps-sick-leader](backlog-keeps-sick-leader.md): a starved leader stays while lookups wait for it.
+- [backlog-keeps-uncallable-leader](backlog-keeps-uncallable-leader.md): a leader whose link drops large packets never hands over while scans of routes queue there.
+- [dead-sessions-inflate-fleet](dead-sessions-inflate-fleet.md): a fleet that restarts or is cut off counts two or three times, and is rationed for that.
+- [fourth-relay-slows-fleet](fourth-relay-slows-fleet.md): a fourth small relay makes the fleet leave its idle members, and wait 20 times as long.
+- [full-link-never-drains](full-link-never-drains.md): after a freeze of 3 s, a link that is 80% used stays full.
+- [large-batches-starve-cut-relay](large-batches-starve-cut-relay.md): at a relay that is cut from the leader, one identity's large batches stall another's timestamps.
+- [new-leader-needs-dns](new-leader-needs-dns.md): while DNS is down, a failover stops timestamps 27 s later.
+- [shield-rises-before-tickets](shield-rises-before-tickets.md): gateways leave the members before they have a session with any relay.
+- [starved-members-drown-in-own-messages](starved-members-drown-in-own-messages.md): starved members' own messages use up their processors, and they keep no leader.
+- [swapped-members-poll-themselves](swapped-members-poll-themselves.md): two members with names in DNS swap addresses, and the third's loss then stops timestamps.
 
 ## Members with old disks or memory
 
@@ -81,6 +91,9 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
 - [stale-majority-recovers-itself](stale-majority-recovers-itself.md): two members that knew their disks to be stale recovered by themselves, and lost a hold.
 - [two-old-while-growing](two-old-while-growing.md): two old disks of five lose commits while only three members vote.
+- [clock-sequences](clock-sequences.md): old disks repeated timestamps although most clocks were right.
+- [lead-hides-put-back-member](lead-hides-put-back-member.md): in a group that was ahead, no member kept the time.
+- [moved-in-lead-forgotten](moved-in-lead-forgotten.md): one fast clock deleted the record of the group's lead.
 
 ## `recover` and `restore`
 
@@ -185,6 +198,18 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [unpromised-survivor](unpromised-survivor.md): a member that only a recovery's second survey found counted as a survivor without a promise.
 - [unstarted-member-blocks-recovery](unstarted-member-blocks-recovery.md): a member that was added and never started keeps the group from recovering by itself.
 - [vacated-route](vacated-route.md): a healthy range never gets its route back after `recover`.
+- [lost-members-serve-again](lost-members-serve-again.md): members that were called lost start again, and two groups give timestamps.
+- [member-of-other-founding-takes-over](member-of-other-founding-takes-over.md): one rehearsal's directory replaced the whole group's log.
+- [newcomers-backup-turns-nodes-away](newcomers-backup-turns-nodes-away.md): a restore from an early backup refused every sound node.
+- [refused-keepers-vouch-for-old-roll](refused-keepers-vouch-for-old-roll.md): a second restore believed keepers that the first had bypassed.
+- [restore-lowers-high-ids](restore-lowers-high-ids.md): IDs that were ahead of their floor went back after a restore.
+- [restore-lowers-safe-point](restore-lowers-safe-point.md): the safe point went back after a restore that heard every keeper.
+- [restore-takes-other-founding](restore-takes-other-founding.md): a rehearsal's backup passed for the real cluster's.
+- [restore-turns-written-node-away](restore-turns-written-node-away.md): one recent write had a sound node refused for good.
+- [second-founding-stalls-roll](second-founding-stalls-roll.md): new keepers refused every roll after a rehearsal.
+- [second-init-sends-time-back](second-init-sends-time-back.md): `init` in place of `restore` gave timestamps again.
+- [unsplit-range-moves-in-unvetted](unsplit-range-moves-in-unvetted.md): a database with later data moved in unnoticed.
+- [rollback-to-0-1-1-ends-held-deletions](rollback-to-0-1-1-ends-held-deletions.md): a rollback to 0.1.1 deletes replicas that a restore had promised to keep.
 
 ## `range recover`
 
@@ -211,6 +236,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [suspended-range](suspended-range.md): a range that was suspended whole wakes with its lease.
 - [wide-rebuild](wide-rebuild.md): `range recover` never finishes for a wide span.
 - [wide-survey](wide-survey.md): after a wide loss, `range recover` sends gigabytes in each survey.
+- [empty-keeper-ends-witness-wait](empty-keeper-ends-witness-wait.md): an empty keeper had the one witness of a rebuild removed.
+- [returning-keeper-undoes-rebuild](returning-keeper-undoes-rebuild.md): the keeper that knew of a rebuild ended the wait without telling.
 
 ## Storage nodes with old disks or memory
 
@@ -258,6 +285,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [stranger-without-route](stranger-without-route.md): without a route, a voter ignored the only replica that it could elect.
 - [unaware-voter](unaware-voter.md): a range elects nobody, because its new voter takes itself for a learner.
 - [withheld-vote](withheld-vote.md): a range of five elects nobody, because of a voter that has been removed.
+- [cut-off-node-hands-over-too-slowly](cut-off-node-hands-over-too-slowly.md): a node with 8,000 leaders that is cut from the members stops half of them for up to 35 s.
+- [read-range-keeps-its-leader](read-range-keeps-its-leader.md): a range that is only read cannot be rid of its leader, so maintenance hangs.
 
 ## A storage node's disk, memory and loop
 
@@ -294,6 +323,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [refused-directory-is-rewritten](refused-directory-is-rewritten.md): a node rewrote a directory of a newer format before it refused it.
 - [report-read-after-cancel](report-read-after-cancel.md): a storage node read a list that its loop was still writing.
 - [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
+- [full-port-ends-storage-node](full-port-ends-storage-node.md): callers took the descriptors that the database needed.
+- [large-writes-fill-node-memory](large-writes-fill-node-memory.md): honest gateways got storage nodes killed.
 
 ## Transactions, scans and garbage collection
 
@@ -350,6 +381,15 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [turns-starve-client-go](turns-starve-client-go.md): a writer that takes no turns never committed on a key where others did.
 - [wide-batch-get-never-crosses-slow-link](wide-batch-get-never-crosses-slow-link.md): a `BatchGet` over many ranges never succeeded over a slow link.
 - [wide-batch-gets-lose-connection](wide-batch-gets-lose-connection.md): concurrent `BatchGet`s over many ranges got their connection closed.
+- [busy-range-has-writes-resent](busy-range-has-writes-resent.md): each large value crossed the network twenty times.
+- [collection-crawls-beside-syncs](collection-crawls-beside-syncs.md): with syncs of 20 ms, a search for locks takes minutes.
+- [dropped-hold-ends](dropped-hold-ends.md): a hold ended though it was never released.
+- [gc-resumes-at-once](gc-resumes-at-once.md): after `gc off`, a new lifetime took effect at once.
+- [hot-key-stays-jammed](hot-key-stays-jammed.md): one burst all but stops a hot key, and its ordinary load keeps it stopped.
+- [kit-lock-search-hangs](kit-lock-search-hangs.md): with `nodekit`, a cut of 6 s stops all collection for good.
+- [probes-keep-gateway-collapsed](probes-keep-gateway-collapsed.md): after an outage of 30 s, a gateway at 40% of its capacity never recovers while its load lasts.
+- [python-child-keeps-parents-hold](python-child-keeps-parents-hold.md): under gevent, a forked child kept a released hold, which stopped all collection.
+- [uwsgi-idle-worker-keeps-hold](uwsgi-idle-worker-keeps-hold.md): an idle uWSGI worker kept a hold that it had released.
 
 ## Raw keys and `DeleteRange`
 
@@ -442,6 +482,14 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [voter-never-catches-up](voter-never-catches-up.md): a voter never catches up with a full range that compresses well.
 - [walks-starve-registration](walks-starve-registration.md): after a power cut, 504 nodes took four minutes to register.
 - [zone-with-empty-node-is-repaired](zone-with-empty-node-is-repaired.md): a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas.
+- [example-engine-misroutes-keys](example-engine-misroutes-keys.md): with the example engine, keys got the wrong route for good after the first split.
+- [keeper-drain-stops-timestamps](keeper-drain-stops-timestamps.md): a drain removed a keeper that the roll needed.
+- [kit-calls-stuck-copy-advancing](kit-calls-stuck-copy-advancing.md): with `nodekit`, a link that is cut during a copy stalls the repair for over 10 minutes.
+- [kit-growing-range-never-repaired](kit-growing-range-never-repaired.md): with `nodekit`, a range that grows during its copy is never repaired.
+- [kit-leader-never-hands-over](kit-leader-never-hands-over.md): with `nodekit`, a leader that is cut from the members keeps its ranges from repair.
+- [maintenance-forgets-dead-node](maintenance-forgets-dead-node.md): just after a failover, maintenance is granted beside a dead node, and a range stops.
+- [own-nodes-get-no-first-range](own-nodes-get-no-first-range.md): after an unattended recovery, a cluster's first `nodekit` nodes never get a range.
+- [rollback-breaks-host-spread](rollback-breaks-host-spread.md): after a rollback to 0.2.0, a rule with `--spread host` stops all repair.
 
 ## Our clients, and routes
 
@@ -495,6 +543,30 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [unknown-successor](unknown-successor.md): a call waited 11 s for a frozen leader whose successor was not in its route.
 - [spaced-addresses-are-dead-seeds](spaced-addresses-are-dead-seeds.md): the client accepted "a, b, c", and could reach only a.
 - [handover-query-race](handover-query-race.md): a new leader that lacked routes rewrote a string while its calls read it.
+- [agent-gives-no-region-amid-splits](agent-gives-no-region-amid-splits.md): amid splits, the agent gave PD's client no region and no error.
+- [agent-gives-own-region-as-previous](agent-gives-own-region-as-previous.md): amid merges, `GetPrevRegion` at the agent gave the key's own region.
+- [agent-scan-skips-keys](agent-scan-skips-keys.md): a scan through the agent that spanned a split and a merge succeeded with a hole.
+- [balancer-stalls-every-two-minutes](balancer-stalls-every-two-minutes.md): with no fault, a gateway behind a balancer waits 1 to 6 s about every two minutes.
+- [client-panics-in-reused-seat](client-panics-in-reused-seat.md): a client without datagrams crashed its process.
+- [dropped-udp-picks-other-cluster](dropped-udp-picks-other-cluster.md): a gateway took a near cluster for its own far one.
+- [gevent-fork-repeats-timestamps](gevent-fork-repeats-timestamps.md): under gevent, calls that had been answered at a fork returned in both processes.
+- [java-client-dies-of-an-error](java-client-dies-of-an-error.md): a passing lack of heap or files ended the Java client for good.
+- [large-fleet-waits-for-detour](large-fleet-waits-for-detour.md): in a large fleet, a gateway that reaches only a relay waits seconds for routes.
+- [lone-address-picks-other-cluster](lone-address-picks-other-cluster.md): a gateway that reaches only another cluster takes it.
+- [no-route-two-hops-from-leader](no-route-two-hops-from-leader.md): without TLS, a gateway two hops from the leader gets timestamps, and no routes.
+- [python-client-dies-without-files](python-client-dies-without-files.md): a passing lack of files ended the Python client for good.
+- [python-client-hangs-after-interrupt](python-client-hangs-after-interrupt.md): an exception from a signal handler ended the Python client for good.
+- [python-finalizer-stalls-all-threads](python-finalizer-stalls-all-threads.md): a finalizer that called the Python client on the client's own thread stalled every thread.
+- [python-thread-not-restarted-after-main](python-thread-not-restarted-after-main.md): under Python 3.12.1, a restart of the agent ended an idle client whose main thread had returned.
+- [rejected-udp-picks-other-cluster](rejected-udp-picks-other-cluster.md): a gateway whose datagrams bounced took another cluster.
+- [router-forgets-restarting-relay](router-forgets-restarting-relay.md): a gateway gets timestamps through a relay that has returned, but no route.
+- [rust-fork-repeats-timestamps](rust-fork-repeats-timestamps.md): after a fork, the Rust client's parent got timestamps twice.
+- [second-address-picks-other-cluster](second-address-picks-other-cluster.md): a name's IPv6 address made a gateway take another cluster.
+- [swapped-nodes-stay-crossed](swapped-nodes-stay-crossed.md): two nodes with names in DNS swap addresses, and gateways fail there until they restart.
+- [trickle-spoils-saved-routes](trickle-spoils-saved-routes.md): after 14,000 single changes, a cold start gives no route until all are loaded.
+- [unrouted-range-blocks-agents-lookups](unrouted-range-blocks-agents-lookups.md): one range without a route holds up the agent's lookups of healthy ones.
+- [useless-sessions-block-tcp](useless-sessions-block-tcp.md): where UDP passes an Open and little more, the client never falls back on TCP.
+- [uwsgi-workers-repeat-timestamps](uwsgi-workers-repeat-timestamps.md): under uWSGI, the Python client gave one timestamp twice.
 
 ## PD's and TiKV's clients
 
@@ -533,6 +605,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [upgrade-url-switch](upgrade-url-switch.md): an upgrade from 0.1.0 fails about one call for a timestamp at each stock client.
 - [pings-close-timestamp-stream](pings-close-timestamp-stream.md): a gRPC client that pings as it reads could lose its connection.
 - [wrapped-client-gives-zero](wrapped-client-gives-zero.md): PD's wrapped client gave timestamp 0, with no error, when its gateway shut down.
+- [scatter-not-kept-even](scatter-not-kept-even.md): after a node's restart, scattered ranges are neither dealt again nor balanced.
+- [wrapped-client-piles-up-calls](wrapped-client-piles-up-calls.md): in an outage, `stockclient` kept every abandoned call until its process ran out of memory.
 
 ## Certificates and revocation
 
@@ -564,6 +638,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [shared-serial](shared-serial.md): revoking a certificate also revoked another issuer's.
 - [stolen-secret](stolen-secret.md): the secret for proofs outlasts a member's revocation.
 - [thief-names-cluster](thief-names-cluster.md): a revoked member led a new gateway into another cluster.
+- [admin-revoked-by-file-recovers](admin-revoked-by-file-recovers.md): an admin that was revoked by its file could run `recover`.
+- [long-spiffe-name-cannot-be-revoked](long-spiffe-name-cannot-be-revoked.md): a name of over 64 bytes was served, and could not be revoked by its file or name.
 
 ## Stolen certificates and hostile requests
 
@@ -606,6 +682,12 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [thief-holds-repair](thief-holds-repair.md): one store certificate holds up all repair.
 - [unended-request](unended-request.md): requests that grow when decoded escaped the limits on memory.
 - [unordered-copy](unordered-copy.md): a node installed a copy on its sender's word.
+- [agent-port-serves-any-user](agent-port-serves-any-user.md): every local user got timestamps and routes at the agent's PD port.
+- [denied-promise-not-logged](denied-promise-not-logged.md): a denied request to stop the rolls left no line in the log.
+- [forwarded-answers-fill-leader](forwarded-answers-fill-leader.md): an observer filled the leader through a follower.
+- [observer-uses-up-descriptors](observer-uses-up-descriptors.md): reads of the overview used up every member's files.
+- [stolen-state-poses-as-members](stolen-state-poses-as-members.md): a gateway's key and state directory gave wrong timestamps.
+- [unread-scrapes-blind-monitoring](unread-scrapes-blind-monitoring.md): six idle connections made every scrape fail.
 
 ## What operators are told
 
@@ -672,3 +754,21 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [zones-without-racks](zones-without-racks.md): `status` said that any zone could be lost, but not a rack.
 - [agent-has-no-version](agent-has-no-version.md): `gateway list` gave the released agent's version as "(devel)".
 - [promise-reads-as-kept](promise-reads-as-kept.md): `status` seemed to say that a cluster without a roll needs no right clock.
+- [bench-reports-refused-under-tls](bench-reports-refused-under-tls.md): `bench reports` cannot run under TLS.
+- [bench-restart-repeats-lookups](bench-restart-repeats-lookups.md): `bench timestamps --restart-at` repeats waiting lookups for ever.
+- [conform-passes-node-that-cannot-restart](conform-passes-node-that-cannot-restart.md): `conform` exits 0 for a node that can never be restarted.
+- [dead-keepers-raise-no-alert](dead-keepers-raise-no-alert.md): nobody was paged while timestamps ran on the reserve.
+- [gateway-authority-expires-unannounced](gateway-authority-expires-unannounced.md): `status` never warns of the gateways' expiring intermediate authority.
+- [keeper-ailments-not-shown](keeper-ailments-not-shown.md): `status` knew nothing of a keeper's log, certificate files or CPU quota.
+- [keeper-certificate-expires-unannounced](keeper-certificate-expires-unannounced.md): `status` never warned of a keeper's certificate.
+- [losable-zone-has-needed-keeper](losable-zone-has-needed-keeper.md): `status` called a zone losable whose keeper was needed.
+- [misread-floor-is-taken](misread-floor-is-taken.md): `init` founded a cluster below the time that it was given.
+- [quota-unseen-in-container](quota-unseen-in-container.md): `status` misses a CPU quota on the control group above a server's own.
+- [raw-spread-leaves-parts-empty](raw-spread-leaves-parts-empty.md): with raw decimal keys, `range spread --parts 100` leaves 90 parts empty.
+- [refused-spread-has-split](refused-spread-has-split.md): `range spread` says that nothing was changed, after it has split 300 ranges.
+- [renewed-gateway-called-expiring](renewed-gateway-called-expiring.md): timely renewals of gateways' certificates make `status` DEGRADED.
+- [served-by-a-stale-route](served-by-a-stale-route.md): `status` calls all keys served while a split range has no route.
+- [status-needs-hairpin](status-needs-hairpin.md): at a leader that cannot reach its own address, `status` takes 30 s and says UNKNOWN.
+- [status-understates-overload](status-understates-overload.md): `status` never reports over 64 ms of overload.
+- [status-uses-forgotten-connections](status-uses-forgotten-connections.md): after a firewall forgets the members' connections, `status` calls them silent.
+- [utf16-keys-are-split-at](utf16-keys-are-split-at.md): `range spread --keys` takes a file in UTF-16, and splits at garbage.

@@ -77,7 +77,7 @@ func judge(name, message, output string, err error) error {
 	switch {
 	case err == nil:
 		return fmt.Errorf("the test of the known bug %s has begun to pass: if the bug is fixed, "+
-			"remove the mark and its entry in docs/known-issues.md", name)
+			"remove the mark and its links in README.md and docs/known-issues.md", name)
 	case !errors.As(err, &exit):
 		return fmt.Errorf("the test of the known bug %s did not run: %w", name, err)
 	case message == "" || !strings.Contains(output, message):

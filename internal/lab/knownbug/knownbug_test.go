@@ -71,7 +71,10 @@ func TestOpenBugsAndOnlyThoseAreMarkedAndListed(t *testing.T) {
 		marked[test.Bug] = true
 		read("journal/bugs/" + test.Bug + ".md")
 	}
-	known := read("docs/known-issues.md")
+	pages := map[string]string{}
+	for _, page := range []string{"README.md", "docs/known-issues.md"} {
+		pages[page] = read(page)
+	}
 	entries, _ := fs.Glob(tree, "journal/bugs/[a-z]*.md")
 	if len(entries) == 0 {
 		t.Fatal("found no entry in journal/bugs")
@@ -79,9 +82,11 @@ func TestOpenBugsAndOnlyThoseAreMarkedAndListed(t *testing.T) {
 	for _, entry := range entries {
 		name := strings.TrimSuffix(path.Base(entry), ".md")
 		open := !strings.Contains(read(entry), "**Status:** fixed.")
-		if listed := strings.Contains(known, entry); open != marked[name] || open != listed {
-			t.Errorf("%s: open in the journal: %t; marked: %t; in docs/known-issues.md: %t",
-				name, open, marked[name], listed)
+		for page, text := range pages {
+			if listed := strings.Contains(text, entry); open != marked[name] || open != listed {
+				t.Errorf("%s: open in the journal: %t; marked: %t; in %s: %t",
+					name, open, marked[name], page, listed)
+			}
 		}
 	}
 }

@@ -5,8 +5,12 @@
 // vocabulary, and journal/bugs/BUG.md describes the bug. Scenes need root, iproute2, nftables, jq,
 // curl, strace and python3. To watch one:
 //
-//	MERIDIAN_SHOW_BUGS=1 go test -count=1 -v -run NAME ./internal/lab/checks/scenes
+//	MERIDIAN_SHOW_BUGS=1 make open-bugs RUN=NAME
 //
 // With CONTROL=1 as well, the scene leaves its trigger out, and must pass. Once a bug is fixed and
 // has a quicker test, delete its scene.
+//
+// A marked test fails if its bug does not show. So an open bug's scene is in open_test.go, which CI
+// runs, only if it is light and shows the bug every time on crowded cores. The others are in
+// open_slow_test.go, behind the build tag openbugs.
 package scenes

@@ -18,7 +18,7 @@ const (
 	// maxPlays is how often a scene may miss its bug. Many need an election or a move to fall one
 	// way, and one play that shows the bug is proof enough.
 	maxPlays = 8
-	// playTimeout is several times the length of the longest scene.
+	// playTimeout is over the length of the longest scene, which takes about 4 minutes.
 	playTimeout = 5 * time.Minute
 	// faultStatus is the exit status of `fault` in lib.sh.
 	faultStatus = 1

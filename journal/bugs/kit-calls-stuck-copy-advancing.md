@@ -1,0 +1,15 @@
+# kit-calls-stuck-copy-advancing: with `nodekit`, a link that is cut during a copy stalls the repair for over 10 minutes
+
+**Status:** open.
+
+**Found by** an independent check of 917675b2, by a model.
+
+**How it showed.** Four nodes run the example engine, unchanged, and one of a range's three replicas is lost. A quarter of the way through the copy, the one link between the range's leader and the target is cut. No more byte arrives, but the planner waits for that copy, and keeps its share of the budgets, although the other replica could send it. `meridian moves` goes on saying that it is copying, and `status` does not say that it is stuck. The range stays at two replicas until TCP gives up. That had not happened after 10 minutes, and took about 3 with a cut in one direction only.
+
+**What it breaks.** P6, "repair finishes", and the known issues give a cut link to a repair's only target 30 s. advancing_copies lists a range "whose learner has come nearer to having its data in the last 5 s" (docs/extensions.proto), and the kit "does all the talking".
+
+**Cause** (proved: a copy of the kit that lists only copies that were paced in the last 5 s passes). nodekit's copies.list (copy.go) puts every copy that has a grant into Advancing, whether or not its sentBytes has moved. Planner.followProgress takes that at its word, and so extends the deadline at every heartbeat. Each way round a cut link in superviseCopy is only for a copy that does not advance.
+
+**Fix.** None has been tried in the product. One idea is to note the time in Copy.send, and list a copy only for 5 s after that. The planner could also compare the bytes sent.
+
+**Test.** `TestKitCallsStuckCopyAdvancing`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
