@@ -65,6 +65,7 @@ func TestKeepersCannotVouchForABackupThatHasNoRoll(t *testing.T) {
 	s.restoreMustDistrustTheRoll(backup)
 }
 
+//suite:steady The wait is short, and elections can outlast it.
 func TestABackupJustAfterTheThirdKeeperHasTheRoll(t *testing.T) {
 	t.Parallel()
 	s := &scene{Cluster: labtest.Start(t, cluster.Config{TLS: true, Faulty: true}), t: t}
