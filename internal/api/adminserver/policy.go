@@ -61,7 +61,7 @@ func changing[Request, Part any](
 	}
 }
 
-// protecting is for a handler that changes the rules.
+// protecting is for a handler that changes the rules, or pauses the planner.
 func protecting(do router.LeaderAnswer) router.LeaderAnswer {
 	return func(r *http.Request, leader *placement.Leader) (any, error) {
 		answer, err := do(r, leader)

@@ -62,7 +62,7 @@ func (s *Server) routes() []router.Route {
 		route("POST /api/prefer", admins, atLeader(s.durably(s.prefer))),
 		route("POST /api/members", admins, atLeader(s.durably(s.addMember))),
 		route("POST /api/members/{name}/remove", admins, atLeader(s.durably(s.removeMember))),
-		route("POST "+admin.FinalizePath, admins, atLeader(s.finalizeUpgrade)),
+		route("POST "+admin.FinalizePath, admins, atLeader(s.durably(s.finalizeUpgrade))),
 
 		// Founding, backup and recovery.
 		route("POST "+admin.InitPath, admins, here(s.found)),
@@ -106,7 +106,7 @@ func (s *Server) routes() []router.Route {
 			withPlacement(protecting(changing(removeRule, rulesOf)))),
 		route("GET /api/settings", readers, withPlacement(query.FromPolicy(settingsOf))),
 		route("POST /api/settings", admins, withPlacement(changing(putSettings, settingsOf))),
-		route("POST /api/pause", admins, withPlacement(changing(pause, pauseOf))),
+		route("POST /api/pause", admins, withPlacement(protecting(changing(pause, pauseOf)))),
 		route("POST /api/resume", admins, withPlacement(changing(resume, pauseOf))),
 		route("POST /api/resume/deletions", admins, withPlacement(resumeDeletions)),
 
