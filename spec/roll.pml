@@ -6,7 +6,10 @@
    roll at any later time, and one may be put back to the first roll, forgetting its promises.
 
    Time is not modelled. A recovery's wait ends the use of every horizon that it has found, except
-   in the reserve. The member that recovers is called x. No keeper is excused or named. */
+   in the reserve. The member that recovers is called x. No keeper is excused or named.
+
+   With FULL_DISKS, a keeper that cannot write may show its roll to a recovery, and promise nothing.
+   Its disk may have room again at any moment. */
 
 #define N 5
 #include "sets.pml"
@@ -160,6 +163,18 @@ inline publish(at, list, x) {
 	answered = answered | BIT(n); \
 	WHEN(IS_BEFORE(newest, holds[n])) newest = holds[n] END }
 
+#ifdef FULL_DISKS
+#ifdef NO_TRIAL_WRITE
+#define COUNTS_UNPROMISED(n) BIT(n)
+#else
+#define COUNTS_UNPROMISED(n) 0
+#endif
+#define SHOW(n) d_step { \
+	next <= RECOVERIES + 1 && !HAS(answered, n) -> \
+	answered = answered | COUNTS_UNPROMISED(n); \
+	WHEN(IS_BEFORE(newest, holds[n])) newest = holds[n] END }
+#endif
+
 active proctype world() {
 	byte n;
 	d_step {
@@ -182,6 +197,9 @@ active proctype world() {
 	FOR_ANY(STORE_ANY)
 	FOR_ANY(PUT_BACK)
 	FOR_ANY(PROMISE)
+#ifdef FULL_DISKS
+	FOR_ANY(SHOW)
+#endif
 	:: d_step {
 		next <= RECOVERIES + 1 && SUFFICES(answered, newest) ->
 		g[next].latest = newest;

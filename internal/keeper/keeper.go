@@ -243,6 +243,7 @@ func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	trial := s.roll.BeginTrial()
 	self := s.Disk.state()
 	found := pdext.RecoveryInfo{
 		Cluster: self.Cluster, Node: self.Node, ID: self.Node, Fence: self.Fence, Kept: kept,
@@ -253,6 +254,7 @@ func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
 		leader.Cluster == self.Cluster {
 		found.Leader = leader.Addr
 	}
+	found.WriteFailure = trial()
 	found.WallMillis = s.Machine.Wall().UnixMilli()
 	_ = json.NewEncoder(w).Encode(found)
 }

@@ -44,6 +44,9 @@ type RecoveryInfo struct {
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
 	// FormatLevel is the one that its disk has reached, or 0 if it does not say.
 	FormatLevel int `json:"format_level,omitempty"`
+	// WriteFailure is the error of the trial write that it made for this answer, if that failed.
+	// It could then store no promise either. A node whose disk hangs does not answer at all.
+	WriteFailure string `json:"write_failure,omitempty"`
 	// Kept is nil unless it has been a keeper of the roll.
 	Kept *KeptRoll `json:"kept,omitempty"`
 }

@@ -12,6 +12,8 @@ package recovery
 // journal/asking-the-operator.md has the options that were rejected.
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,6 +34,8 @@ type MissingFactsError struct {
 	NeedsTime bool
 	// questions each say what is in doubt, and how to settle it.
 	questions []string
+	// aboutKeepers is empty unless too few keepers count. It names the others, and says why.
+	aboutKeepers string
 }
 
 func (e *MissingFactsError) ask(format string, args ...any) {
@@ -39,6 +43,15 @@ func (e *MissingFactsError) ask(format string, args ...any) {
 }
 
 func (e *MissingFactsError) isEmpty() bool { return len(e.questions) == 0 }
+
+// Obstacle says briefly why a recovery has failed, for someone who has run no command.
+func Obstacle(err error) string {
+	missing, isAsked := errors.AsType[*MissingFactsError](err)
+	if !isAsked {
+		return err.Error()
+	}
+	return cmp.Or(missing.aboutKeepers, missing.questions[0])
+}
 
 // Error ends with the flags to add. The time is left blank, since one that is copied from the
 // clocks in doubt would settle nothing.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,16 +28,39 @@ const (
 	securedMillis = 60 * 1000
 )
 
+// nodeKey is the same for all the addresses at which one storage node has answered.
+type nodeKey struct {
+	holder        string
+	cluster, node uint64
+	// addr is set only for a node that has joined a cluster, and does not tell its ID.
+	addr string
+}
+
+// keyOf takes an address that has answered. Nothing but a certificate tells apart the nodes that
+// have never joined a cluster, so those count as one.
+func (s Survey) keyOf(addr string) nodeKey {
+	n := s.Nodes[addr]
+	key := nodeKey{holder: s.Holders[addr], cluster: n.Cluster, node: n.Node}
+	if n.Cluster != 0 && n.Node == 0 {
+		key.addr = addr
+	}
+	return key
+}
+
 // nodeClocks returns one wall clock for each certificate, or without TLS for each storage node.
 func (s Survey) nodeClocks() (walls []int64) {
-	byHolder := map[string][]int64{}
+	byWitness := map[nodeKey][]int64{}
 	for addr, n := range s.Nodes {
-		if n != nil {
-			holder := cmp.Or(s.Holders[addr], addr)
-			byHolder[holder] = append(byHolder[holder], n.WallMillis)
+		if n == nil {
+			continue
 		}
+		witness := s.keyOf(addr)
+		if witness.holder != "" {
+			witness = nodeKey{holder: witness.holder}
+		}
+		byWitness[witness] = append(byWitness[witness], n.WallMillis)
 	}
-	for _, clocks := range byHolder {
+	for _, clocks := range byWitness {
 		walls = append(walls, agreedMillis(clocks))
 	}
 	return walls
@@ -126,10 +148,12 @@ func (s Survey) checkLoneTimestamp(cluster uint64, knownMillis int64) error {
 	var highestAddr string
 	highestMillis := knownMillis
 	secondMillis := knownMillis
+	counted := map[nodeKey]bool{}
 	for addr, n := range s.Nodes {
-		if n == nil || n.Cluster != cluster {
+		if n == nil || n.Cluster != cluster || counted[s.keyOf(addr)] {
 			continue
 		}
+		counted[s.keyOf(addr)] = true
 		millis := timestamp.Timestamp(n.Timestamp).Millis()
 		if millis >= knownMillis+absurdMillis {
 			continue // The plan leaves such a claim out, and says so.

@@ -124,6 +124,9 @@ func (n *nodeSurvey) askNode(ctx context.Context, addr string) {
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		holder = trust.CallerOf(got.Conn).Name
 		if holder != "" && slices.Contains(n.Ignored, holder) {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.hungUpOn = append(n.hungUpOn, holder)
 			cancel()
 		}
 	}}
@@ -221,10 +224,21 @@ func (s Survey) WhoIsSlow() string {
 }
 
 func (s Survey) noteOmissions(p *Plan) {
-	if len(s.Ignored) > 0 {
+	var ignored []string
+	for _, name := range s.Ignored {
+		_, isAddr := s.Nodes[name]
+		isHolder := slices.Contains(s.hungUpOn, name) || registry.HasHolder(p.State.Records, name)
+		if isAddr || isHolder {
+			ignored = append(ignored, name)
+		} else {
+			p.caveat("%.80q, in --ignore-store, is neither the address nor the certificate name "+
+				"of a storage node that was found, so it has no effect: check its spelling.", name)
+		}
+	}
+	if len(ignored) > 0 {
 		p.caveat("The storage nodes %s were ignored, as asked. If they told the truth, the old "+
 			"group may be alive, or time may go back. If a certificate was stolen, revoke it as "+
-			"soon as the group serves.", list(s.Ignored))
+			"soon as the group serves.", list(ignored))
 	}
 	if len(s.truncated) > 0 {
 		p.caveat("The storage nodes with the certificates %s named more addresses than there "+

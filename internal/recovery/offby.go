@@ -53,6 +53,13 @@ func (s Survey) weighOffBy(
 		p.missing.ask("--off-by says %s, but the wall clocks say only %s: check its time zone, "+
 			"and that it has passed. If it is right, set the clocks of the members' machines and "+
 			"of the storage nodes", formatMillis(s.OffByMillis), formatMillis(p.wallMillis))
+	case p.wallMillis-max(p.earlierWallMillis, offByMillis, storedMillis) > maxAheadMillis:
+		// Nothing bears the later clocks out. If they are wrong, time would move ahead for good.
+		// If the old group went by them, the earlier ones would send it back.
+		p.missing.ask("Half of the wall clocks say %s, and nothing bears out the others, which "+
+			"say %s: set those that are wrong, or start another machine. If the later time is "+
+			"right, give it as --off-by",
+			formatMillis(p.earlierWallMillis), formatMillis(p.wallMillis))
 	default:
 		p.caveat("Timestamps that only read-only transactions used are stored nowhere. New "+
 			"timestamps are above them if the old group had stopped by %s, as you have said.",

@@ -74,8 +74,9 @@ type Plan struct {
 	Term  uint64           `json:"-"`
 	// Wait must pass before that generation starts. See guessWait, waitForClocks and rollCall.wait.
 	Wait time.Duration `json:"wait_ns"`
-	// wallMillis is the time that the wall clocks agree on.
-	wallMillis int64
+	// wallMillis is the time that the wall clocks agree on. If there are two in the middle, it may
+	// be the later, and earlierWallMillis is the other.
+	wallMillis, earlierWallMillis int64
 	// rolledMillis is the time of the newest roll, or zero.
 	rolledMillis int64
 	// mayLackRoll says that the silent keepers could be the only ones that have a later roll.
@@ -423,17 +424,22 @@ func idFloor(state leadership.State, newest roll.Roll, known uint64, floorMillis
 	return known + leadership.IDsPerMilli*uint64(floorMillis-knownAtMillis)
 }
 
-// weighMembers adds what the members have said to the evidence.
+// weighMembers adds what the members have said to the evidence. A member that has answered at
+// several addresses counts once, and so does its clock.
 func (s Survey) weighMembers(p *Plan, e *evidence) {
 	var silent []string
+	counted := map[leadership.Member]bool{}
 	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
 		m := s.Members[addr]
 		if m == nil {
 			silent = append(silent, addr)
 			continue
 		}
-		e.walls = append(e.walls, m.WallMillis)
-		p.Members++
+		if self := selfOf(m); !counted[self] {
+			counted[self] = true
+			e.walls = append(e.walls, m.WallMillis)
+			p.Members++
+		}
 		if m.Log.Base.Cluster == p.Cluster {
 			e.addState(m.Log.Last())
 			e.generation = max(e.generation, m.Status.Generation)
@@ -467,6 +473,7 @@ func (s Survey) weighNodes(
 	believableID := e.id + idsBeyondLog
 	foreign = s.checkNoNamesake(p)
 	var silent, absurd []string
+	heard := map[nodeKey]bool{}
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[addr]
 		if n != nil && n.Cluster != p.Cluster && n.Cluster != 0 {
@@ -478,7 +485,8 @@ func (s Survey) weighNodes(
 			silent = append(silent, addr)
 			continue
 		}
-		p.Nodes++
+		heard[s.keyOf(addr)] = true
+		p.Nodes = len(heard)
 		// Generations are derived from the time, so one from the far future is a node's invention.
 		// The node's term is not needed, since a later generation outranks every term.
 		generation := generationOf(n)
@@ -522,6 +530,7 @@ func (s Survey) weighNodes(
 // weighClocks returns the time that the wall clocks agree on, and warns if they differ.
 func (p *Plan) weighClocks(walls []int64, call rollCall) int64 {
 	p.Clocks = len(walls)
+	p.earlierWallMillis = reachedMillis(walls)
 	agreed := agreedMillis(walls)
 	if call.boundsTime() {
 		// The horizon keeps the order, and a time that is too late could never be taken back.

@@ -23,6 +23,11 @@ func survives(m *leadership.RecoveryInfo, cluster uint64) bool {
 	return m != nil && (m.Status.Cluster == cluster || m.Status.Cluster == 0)
 }
 
+// selfOf is who a member says that it is. It may have answered at another address too.
+func selfOf(m *leadership.RecoveryInfo) leadership.Member {
+	return leadership.Member{Name: m.Status.Name, Addr: m.Status.Addr}
+}
+
 // cannotWrite says that a member has answered, but can store no promise. It counts as silent.
 func cannotWrite(m *leadership.RecoveryInfo) bool {
 	self, _ := m.Status.Member(m.Status.Name)
@@ -38,11 +43,8 @@ func (s Survey) Survivors(cluster uint64) leadership.Members {
 	var survivors leadership.Members
 	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
 		m := s.Members[addr]
-		if survives(m, cluster) {
-			survivors = append(survivors, leadership.Member{
-				Name: m.Status.Name,
-				Addr: m.Status.Addr,
-			})
+		if survives(m, cluster) && !slices.Contains(survivors, selfOf(m)) {
+			survivors = append(survivors, selfOf(m))
 		}
 	}
 	return survivors

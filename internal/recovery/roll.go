@@ -174,7 +174,8 @@ const (
 		"has been changed, put the old one back into ca.crt until the group serves; if the " +
 		"signer has expired, start a node of another name that has the same roll, or else name " +
 		"this one's address in --ignore-store"
-	whyOld = "its disk was put back; give it its newest disk, or stop it"
+	whyOld        = "its disk was put back; give it its newest disk, or stop it"
+	whyUnwritable = "it cannot write (%.200q); make room on its disk or repair that, or stop it"
 )
 
 // rollCall is what the keepers' answers amount to.
@@ -270,6 +271,13 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			if !isImpostor {
 				c.unbelieved[n.Node] = whyUnsigned + s.ifItLies(addr)
 			}
+			continue
+		}
+		// A keeper that can store no promise counts as silent. Otherwise the members would end the
+		// old generation for a new one that could never begin.
+		hasPromised := s.promised != 0 && kept.Promised >= s.promised
+		if n.WriteFailure != "" && !hasPromised {
+			c.unbelieved[n.Node] = fmt.Sprintf(whyUnwritable, n.WriteFailure) + s.ifItLies(addr)
 			continue
 		}
 		answered = append(answered, n.Node)

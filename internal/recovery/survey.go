@@ -53,6 +53,8 @@ type Survey struct {
 	namesakes []string
 	// revoked is the revocations that are beyond doubt. Whoever they cover counts as silent.
 	revoked revocationSet
+	// hungUpOn are the certificate names in Ignored that were met.
+	hungUpOn []string
 	// truncated are the certificates that named more addresses than were asked.
 	truncated []string
 	// identity verifies the rolls. It is nil without TLS.
@@ -162,6 +164,7 @@ func askOnce(
 	s.cluster = earlier.cluster
 	s.founding = cmp.Or(earlier.founding, s.FoundingOfBackup)
 	s.namesakes = slices.Clone(earlier.namesakes)
+	s.hungUpOn = slices.Clone(earlier.hungUpOn)
 	s.revoked = earlier.revoked
 	s.identity = dialer.Identity
 	s.Members, s.memberCerts = askMembers(ctx, dialer, members, earlier.Members)

@@ -107,6 +107,8 @@ func (s Survey) checkSwitchedOff(
 		p.missing.ask("The storage nodes that have not shown the roll (%s) may know of later "+
 			"timestamps, or of a `meridian range recover`: start them, or make sure that they are "+
 			"switched off%s", list(describeNodes(state, c.Missing)), c.explain())
+		p.missing.aboutKeepers = fmt.Sprintf("it needs more of these storage nodes to answer, and "+
+			"to write: %s%s", list(describeNodes(state, c.Missing)), c.explain())
 		names = append(names, texts(c.Missing)...)
 	}
 	if len(names) > 0 {

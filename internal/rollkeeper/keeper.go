@@ -35,7 +35,8 @@ type Disk interface {
 	Owner() pdext.Addressee
 	// Get returns nil if there is no such key.
 	Get(key string) ([]byte, error)
-	// Sync writes all the values or none, and returns once they would outlast a power cut.
+	// Sync writes all the values or none, and returns once they would outlast a power cut. It
+	// writes to the disk even if there are no values.
 	Sync(Batch) error
 }
 
@@ -276,10 +277,33 @@ func (k *Keeper) Kept() (*pdext.KeptRoll, error) {
 	return kept, k.get(recordsKey, &kept.Records)
 }
 
+// BeginTrial begins a write that changes nothing, which shows a recovery whether the disk would
+// take a promise. The function that it returns waits for the write, and gives its error or "".
+func (k *Keeper) BeginTrial() (failure func() string) {
+	outcome := make(chan error, 1)
+	go func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.disk == nil {
+			outcome <- errNotOpen
+			return
+		}
+		outcome <- k.disk.Sync(nil)
+	}()
+	return func() string {
+		if err := <-outcome; err != nil {
+			return err.Error()
+		}
+		return ""
+	}
+}
+
+var errNotOpen = errors.New("the disk is not open yet: try again")
+
 // get leaves into as it is if there is no such key.
 func (k *Keeper) get(key string, into any) error {
 	if k.disk == nil {
-		return errors.New("the disk is not open yet: try again")
+		return errNotOpen
 	}
 	value, err := k.disk.Get(key)
 	if err != nil || value == nil {

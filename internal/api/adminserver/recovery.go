@@ -85,7 +85,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	}
 	survey, plan, err := s.planRecovery(r.Context(), request, orders)
 	if err != nil || request.DryRun {
-		return plan, err
+		return plan, httpjson.AsRefusal(err)
 	}
 	return s.carryOut(r.Context(), survey, plan)
 }
@@ -122,7 +122,7 @@ func (s *Server) planRecovery(
 			self, survey.WhoIsSlow())
 	}
 	plan, err := survey.Recovery()
-	return survey, plan, httpjson.AsRefusal(err)
+	return survey, plan, err
 }
 
 // carryOut is the second phase. It ends the old group, and returns the final plan.

@@ -23,12 +23,21 @@ func (s *Server) RecoverUnattended(ctx context.Context) {
 	timer := recovery.NewTimer(s.dialer.Machine.Now())
 	var lastRefusal string
 	for machine.Sleep(ctx, observeEvery) {
-		timer.Observe(s.dialer.Machine.Now(), s.member.Status())
+		status := s.member.Status()
+		timer.Observe(s.dialer.Machine.Now(), status)
+		if status.Leader != "" {
+			s.health.WhyNoRecovery.Store(nil)
+		}
 		if !timer.IsDue() || s.recoveries.Load() > 0 || !s.hasRoll(ctx) {
 			continue
 		}
 		err := s.tryUnattended(ctx, timer)
-		if err != nil && err.Error() != lastRefusal {
+		if err == nil {
+			s.health.WhyNoRecovery.Store(nil)
+			continue
+		}
+		s.health.WhyNoRecovery.Store(new(recovery.Obstacle(err)))
+		if err.Error() != lastRefusal {
 			lastRefusal = err.Error()
 			slog.Warn("the group cannot recover by itself", "why", err)
 		}

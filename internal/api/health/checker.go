@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,6 +27,8 @@ import (
 type Checker struct {
 	// Throttling must be watched for as long as the member runs.
 	Throttling machine.Throttling
+	// WhyNoRecovery supplies Status.WhyNoRecovery, unless it is nil.
+	WhyNoRecovery atomic.Pointer[string]
 
 	member *member.Member
 	dialer port.Dialer
@@ -79,6 +82,8 @@ type Status struct {
 	CertificateRefused string `json:"certificate_refused,omitempty"`
 	// UnreadableAuthorities says if some of those that it should trust are damaged.
 	UnreadableAuthorities string `json:"unreadable_authorities,omitempty"`
+	// WhyNoRecovery says why its last try to recover the group without an operator has failed.
+	WhyNoRecovery string `json:"why_no_recovery,omitempty"`
 	// Throttled says that a CPU quota has lately stopped it for parts of each second.
 	Throttled bool `json:"throttled,omitempty"`
 	// LogFailing says that the member's log takes no lines, so that it can audit no action.
@@ -114,6 +119,9 @@ func (ch *Checker) Status() Status {
 	}
 	if err := ch.dialer.Identity.UnreadableAuthorities(); err != nil {
 		status.UnreadableAuthorities = err.Error()
+	}
+	if why := ch.WhyNoRecovery.Load(); why != nil {
+		status.WhyNoRecovery = *why
 	}
 	status.Throttled = ch.Throttling.IsOn()
 	status.LogFailing = logqueue.Stderr.IsFailing()

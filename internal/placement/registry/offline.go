@@ -65,6 +65,18 @@ func SharedHolder(records map[string][]byte) string {
 	return holders[0]
 }
 
+// HasHolder says whether a log's records have a storage node under this certificate name.
+func HasHolder(records map[string][]byte, name string) bool {
+	for key := range records {
+		var record Record
+		if strings.HasPrefix(key, KeyPrefix) && DecodeRecord(records, key, &record) == nil &&
+			record.Holder == name {
+			return name != ""
+		}
+	}
+	return false
+}
+
 // HasNode says whether a log's records know a storage node.
 func HasNode(records map[string][]byte, id rangemap.NodeID) bool {
 	return records[Key(id)] != nil

@@ -36,6 +36,10 @@ func (d Disk) Get(key string) ([]byte, error) {
 func (d Disk) Sync(values rollkeeper.Batch) error {
 	batch := d.DB.NewBatch()
 	defer batch.Close()
+	// Pebble would skip an empty batch. This record goes only into its write-ahead log.
+	if err := batch.LogData(nil, nil); err != nil {
+		return err
+	}
 	for key, value := range values {
 		if err := batch.Set([]byte(key), value, nil); err != nil {
 			return err

@@ -29,6 +29,8 @@ type keeper struct {
 	// It has had that disk's roll since storedAt, as far as its process can tell.
 	storedAt time.Duration
 	isDown   bool
+	// isFull says that it answers, but that its disk takes no write.
+	isFull bool
 	// cutFrom has the members that neither reach it nor hear it.
 	cutFrom    map[*Member]bool
 	wallOffset time.Duration
@@ -168,6 +170,12 @@ func (p *pusher) call(from *roll.Publisher, call roll.Call) {
 		answer(pushTimeout, nil)
 	}
 	w.after(delay, func() {
+		if isReached && k.isFull && call.Offer != nil {
+			if delay < pushTimeout && m.life == life {
+				answer(w.Latency, nil)
+			}
+			return
+		}
 		if isReached && !k.isDown {
 			k.store(w.now, call)
 		}
@@ -218,10 +226,15 @@ func (w *World) askKeepers(asker *Member, survey *recovery.Survey, span time.Dur
 
 // tell never says that the node reaches a leader, so that no safety rests on that.
 func (k *keeper) tell(w *World) *pdext.RecoveryInfo {
+	var writeFailure string
+	if k.isFull {
+		writeFailure = "no space left on device"
+	}
 	return &pdext.RecoveryInfo{
-		Cluster:    w.checker.cluster,
-		Node:       k.id,
-		WallMillis: k.wallMillis(w),
+		Cluster:      w.checker.cluster,
+		Node:         k.id,
+		WallMillis:   k.wallMillis(w),
+		WriteFailure: writeFailure,
 		Kept: &pdext.KeptRoll{
 			SignedRoll: k.disk.SignedRoll, Promised: k.disk.Promised, Age: w.now - k.storedAt,
 		},
@@ -230,7 +243,7 @@ func (k *keeper) tell(w *World) *pdext.RecoveryInfo {
 
 func (w *World) callOnKeepers(asker *Member, plan recovery.Plan) {
 	for _, k := range w.keepers {
-		if plan.HasRoll && k.isReachedBy(asker) {
+		if plan.HasRoll && k.isReachedBy(asker) && !k.isFull {
 			k.disk.Promised = max(k.disk.Promised, plan.Generation)
 		}
 	}

@@ -31,7 +31,8 @@ type rollStorm struct {
 	hasCopies bool
 }
 
-func runRollStorm(seed uint64, trace io.Writer) *rollStorm {
+// runRollStorm draws from the usual faults, and from any more that it is given.
+func runRollStorm(seed uint64, trace io.Writer, more ...func(*rollStorm)) *rollStorm {
 	s := &rollStorm{World: New(seed, []int{3, 5, 3}[seed%3])}
 	s.Trace = trace
 	s.Serves(recoveryTime)
@@ -41,6 +42,9 @@ func runRollStorm(seed uint64, trace io.Writer) *rollStorm {
 	faults := []func(*Member){
 		s.partition, s.partition, s.partition, s.heal, s.crash, s.powerCut, s.freeze, s.stopKeepers,
 		s.putKeeperBack, s.recoverAt, s.recoverAt, s.recoverUnattended, s.loseEveryMember,
+	}
+	for _, fault := range more {
+		faults = append(faults, func(*Member) { fault(s) })
 	}
 	for end := s.now + rollStormTime; s.now < end; s.Run(s.upTo(8 * time.Second)) {
 		if leader := s.Leader(); leader != nil {
