@@ -8,7 +8,8 @@ All of it is in package `leadership`, so the simulator runs it. There is no new 
 
 **The result.** `TestLeadStorms` draws a cause of a lead, wrong clocks on minorities and majorities, and then puts every disk back. On 917675b2, 31 of 60 seeds repeated timestamps.
 Now none does. [`spec/lead.pml`](../spec/lead.pml) has the rules in every order. The bugs were [moved-in-lead-forgotten](bugs/moved-in-lead-forgotten.md),
-[lead-hides-put-back-member](bugs/lead-hides-put-back-member.md), [restore-lowers-high-ids](bugs/restore-lowers-high-ids.md) and [clock-sequences](bugs/clock-sequences.md).
+[lead-hides-put-back-member](bugs/lead-hides-put-back-member.md), [restore-lowers-high-ids](bugs/restore-lowers-high-ids.md),
+[once-fast-clocks-send-time-back](bugs/once-fast-clocks-send-time-back.md) and [right-keepers-do-not-count](bugs/right-keepers-do-not-count.md).
 
 ## May the lead rise?
 
