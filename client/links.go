@@ -305,6 +305,7 @@ func (c *Client) review() {
 		c.links.wakeAll()
 	}
 	c.gateway.Review(c.now())
+	c.reviewHoldPath()
 	if c.gateway.IsStalled() {
 		c.sharing.inTouchAt = c.now()
 	}

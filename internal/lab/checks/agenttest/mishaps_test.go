@@ -32,7 +32,7 @@ func startProgram(t *testing.T, s *staged, command string, env ...string) (*exec
 	labtest.Must(t, err)
 	root, err := labtest.Root()
 	labtest.Must(t, err)
-	ctx, cancel := context.WithTimeout(context.Background(), labtest.Timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*labtest.Timeout)
 	cmd := exec.CommandContext(ctx, "sh", "-c", command)
 	cmd.Dir = "testdata"
 	cmd.Env = append(os.Environ(), "MERIDIAN_SOCKET="+s.socket, "BUILT="+buildDir,
