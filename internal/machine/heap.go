@@ -43,6 +43,10 @@ func paceNextCollection(budget GarbageBudget, limitBytes uint64) {
 // kernel, which is what a memory limit is compared with.
 type heapSizes struct{ live, scanned, stacks, held uint64 }
 
+// maxScanGarbageBytes is as far as a scanFactor raises the garbage. It is what a member with 10,000
+// connections gets. More to scan comes from a flood of requests, whose cost it must not multiply.
+const maxScanGarbageBytes = 320 << 20
+
 // pace is the values of GOGC and GOMEMLIMIT until the next collection has ended.
 type pace struct {
 	percent    int
@@ -55,7 +59,8 @@ type pace struct {
 func (b GarbageBudget) paceFor(heap heapSizes, limitBytes uint64) pace {
 	// The runtime takes the percentage of the live heap and the stacks, but of 4 MiB at least.
 	base := max(heap.live+heap.stacks, 4<<20)
-	garbage := max(b.scanFactor*heap.scanned, b.minBytes, heap.live/b.heapDivisor)
+	forScans := max(heap.scanned, min(b.scanFactor*heap.scanned, maxScanGarbageBytes))
+	garbage := max(forScans, b.minBytes, heap.live/b.heapDivisor)
 	return pace{
 		percent:    max(int(100*garbage/base), 1),
 		limitBytes: min(limitBytes, 2*(heap.held+garbage)),

@@ -108,3 +108,11 @@ func TestOnlyAHeapOfConnectionsGetsMoreGarbage(t *testing.T) {
 		}
 	}
 }
+
+// This is the heap of a member that is building the answers to hundreds of large queries.
+func TestAFloodGetsNoMoreGarbageThanItTakesToScan(t *testing.T) {
+	heap := heapSizes{live: 600 << 20, scanned: 450 << 20}
+	if got := FrontendGarbage.paceFor(heap, math.MaxInt64); got.percent != 75 {
+		t.Errorf("the heap may grow to %d%% of what is live", 100+got.percent)
+	}
+}

@@ -27,3 +27,18 @@ turn is charged at its length.
 **Tests.** `TestTheQueueKeepsNothingOfACallerThatHasLeft` in `internal/workgate`.
 `TestAnOrdinaryRequestIsChargedAtItsDecodedSize`, `TestAnAnswerTakesNoMoreThanItsLength` and
 `TestAnAnswerIsChargedUntilItsLastByteHasLeft` in `internal/port`. The test that failed is unchanged.
+
+## It came back
+
+An independent check of 917675b2, by a model, saw the same scene grow a member by up to 1.7 GB, in 3 runs of 5.
+
+**Cause.** No answer was kept this time. A member had been allowed twice as much garbage as a collection has to scan, for the sake of fleets of
+connections. Answers that are being built are scanned too: the collector's trace showed 590 MB live, and a goal of 1,518 MB. The first guess, that the
+backstop on `GOGC` ratchets up, was wrong.
+
+**Fix.** That factor raises the garbage to 320 MiB at most, which is what 10,000 connections get. With `GOMAXPROCS=32` on five cores, the old build
+passed 1,280 MB in both runs, and the new one grew by 941, 1,020 and 1,050 MB. With 2 or 5, both stayed under 540 MB.
+
+**Cost.** A member that has over 160 MiB to scan collects up to twice as often.
+
+**Test.** `TestAFloodGetsNoMoreGarbageThanItTakesToScan`.
