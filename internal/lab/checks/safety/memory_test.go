@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,9 +39,13 @@ func peakMegabytes(t *testing.T, n *cluster.Node) int {
 // unfinishedCalls is a connection that begins requests of 16 MB and ends none.
 type unfinishedCalls struct {
 	framer *http2.Framer
-	// widened gets a value when the server lets a whole request in. It ends with the connection.
-	widened chan struct{}
+	// widened gets the ID of each request that the server lets in whole. It ends with the
+	// connection.
+	widened chan uint32
 	nextID  uint32
+	// mayHoldBack is set for a storage node, which can leave a request waiting instead.
+	mayHoldBack bool
+	sentChunks  map[uint32]int
 }
 
 func openUnfinishedCalls(t *testing.T, dialer port.Dialer, n *cluster.Node) *unfinishedCalls {
@@ -52,14 +57,17 @@ func openUnfinishedCalls(t *testing.T, dialer port.Dialer, n *cluster.Node) *unf
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(labtest.Timeout))
 	conn.Write([]byte(http2.ClientPreface))
-	u := &unfinishedCalls{http2.NewFramer(conn, conn), make(chan struct{}, 1024), 1}
+	u := &unfinishedCalls{
+		framer: http2.NewFramer(conn, conn), widened: make(chan uint32, 1024), nextID: 1,
+		mayHoldBack: strings.HasPrefix(n.Name, "store"), sentChunks: map[uint32]int{},
+	}
 	u.framer.WriteSettings()
 	go func() {
 		defer close(u.widened)
 		for f, err := u.framer.ReadFrame(); err == nil; f, err = u.framer.ReadFrame() {
 			update, ok := f.(*http2.WindowUpdateFrame)
 			if ok && update.StreamID != 0 && update.Increment > 8<<20 {
-				u.widened <- struct{}{}
+				u.widened <- update.StreamID
 			}
 		}
 	}()
@@ -73,11 +81,33 @@ func (u *unfinishedCalls) begin(method string) {
 	u.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: id, BlockFragment: hostile.HeaderBlock(method), EndHeaders: true,
 	})
-	err := u.framer.WriteData(id, false, binary.BigEndian.AppendUint32([]byte{0}, 1<<24-1))
-	<-u.widened
+	u.framer.WriteData(id, false, binary.BigEndian.AppendUint32([]byte{0}, 1<<24-1))
+	for {
+		var heldBack <-chan time.Time
+		if u.mayHoldBack {
+			heldBack = time.After(50 * time.Millisecond)
+		}
+		select {
+		case letIn, isOpen := <-u.widened:
+			if isOpen {
+				u.sendUpTo(letIn, 1000) // It may be an earlier one, that was only late.
+			}
+			if !isOpen || letIn == id {
+				return
+			}
+		case <-heldBack:
+			u.sendUpTo(id, 63) // A stream's first window takes so many.
+			return
+		}
+	}
+}
+
+func (u *unfinishedCalls) sendUpTo(id uint32, chunks int) {
 	chunk := make([]byte, 16384)
-	for i := 0; i < 1000 && err == nil; i++ {
-		err = u.framer.WriteData(id, false, chunk)
+	for ; u.sentChunks[id] < chunks; u.sentChunks[id]++ {
+		if u.framer.WriteData(id, false, chunk) != nil {
+			return
+		}
 	}
 }
 
