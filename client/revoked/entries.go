@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
-	"fmt"
 	"math/big"
 	"strings"
 
@@ -27,18 +26,12 @@ func SerialEntry(serial *big.Int, issuerTag string) string {
 	return strings.TrimSuffix("serial/"+serial.Text(16)+"@"+issuerTag, "@")
 }
 
-// MaxEntryBytes is the longest that an entry can be. Readers drop longer ones, so that a thief's
-// list cannot fill their memory.
-const MaxEntryBytes = 128
+const maxListedBytes = 8 << 20
 
-// HolderEntry revokes every certificate with a role and a name. A name that is too long for an
-// entry, as a SPIFFE ID's can be, is replaced by its digest.
-func HolderEntry(role, name string) string {
-	if entry := role + "/" + name; len(entry) <= MaxEntryBytes {
-		return entry
-	}
-	return fmt.Sprintf("%s/sha256:%x", role, sha256.Sum256([]byte(name)))
-}
+// HasRoom says whether to add an entry to so many that one certificate has listed. That bounds what
+// a thief's list can take of the memory. Most entries have under 80 bytes, but a SPIFFE ID's name
+// can have 2,000.
+func HasRoom(entry string, listed int) bool { return listed < maxListedBytes/max(len(entry), 128) }
 
 // EntriesOf returns every entry of a list that would revoke a certificate.
 func EntriesOf(cert *x509.Certificate) []string {
@@ -62,11 +55,10 @@ func entriesOf(cert *x509.Certificate) entries {
 		return known
 	}
 	serial := SerialEntry(cert.SerialNumber, "")
-	owner := holder.Of(cert)
 	e := entries{
 		issued: serial + "@" + IssuerTag(cert.RawIssuer),
 		serial: serial,
-		holder: HolderEntry(owner.Role, owner.Name),
+		holder: holder.Of(cert).String(),
 	}
 	knownEntries.Put(cert, e)
 	return e

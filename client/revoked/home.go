@@ -87,7 +87,7 @@ func (s *screen) hear(addr string, member *x509.Certificate, cluster uint64, lis
 		return said.mayBeOf(s.settled) && s.tally.Hear(addr, member, list)
 	}
 	for _, entry := range list {
-		if len(entry) <= MaxEntryBytes && len(said.listed) < maxUnconfirmed {
+		if HasRoom(entry, len(said.listed)) {
 			said.listed[entry] = true
 		}
 	}

@@ -7,9 +7,6 @@ import (
 	"sync"
 )
 
-// maxUnconfirmed bounds what a thief's list can take of the memory.
-const maxUnconfirmed = 1 << 16
-
 // claims holds what one certificate has listed and nobody has confirmed. Each entry has the seeds
 // at which it was heard.
 type claims map[string][]string
@@ -96,7 +93,7 @@ func (t *Tally) Hear(addr string, member *x509.Certificate, list []string) (coun
 		}
 		own := t.claims[source]
 		for _, entry := range list {
-			if t.confirmed[entry] || len(entry) > MaxEntryBytes || len(own) >= maxUnconfirmed {
+			if t.confirmed[entry] || !HasRoom(entry, len(own)) {
 				continue
 			}
 			seeds := own[entry]

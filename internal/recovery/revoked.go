@@ -21,9 +21,6 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// maxListed bounds what one certificate's lists can take of the memory.
-const maxListed = 1 << 16
-
 // revocationSet is a set of revocations.
 type revocationSet map[trust.Revocation]bool
 
@@ -47,7 +44,7 @@ func (s Survey) listsByHolder(cluster uint64, without revocationSet) map[string]
 			lists[holder] = revocationSet{}
 		}
 		for _, entry := range n.Revoked {
-			if len(entry) <= revoked.MaxEntryBytes && len(lists[holder]) < maxListed {
+			if revoked.HasRoom(string(entry), len(lists[holder])) {
 				lists[holder][entry] = true
 			}
 		}

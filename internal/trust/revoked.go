@@ -79,7 +79,7 @@ func RevocationOfHolder(holder Caller) (Revocation, error) {
 	if !slices.Contains(Roles, holder.Role) || holder.Name == "" {
 		return "", fmt.Errorf("a holder has a name, and a role among %v", Roles)
 	}
-	return Revocation(clientrevoked.HolderEntry(string(holder.Role), holder.Name)), nil
+	return Revocation(string(holder.Role) + "/" + holder.Name), nil
 }
 
 // RevocationsOf returns the revocations that cover a certificate.

@@ -8,9 +8,9 @@
 
 **Cause.** The command applied a common name's bound to all names. A handshake applies none.
 
-**Fix.** Any name can be revoked. Gateways and recoveries drop entries of over 128 bytes, so a role and name that are longer are listed by
-the name's SHA-256. Refusing such certificates would have shut out gateways that work today.
+**Fix.** A name may have the 2,048 bytes of a SPIFFE ID, and any certificate can be revoked by its file. Refusing such certificates would
+have shut out gateways that work today. Listing long names by their digests [was a mistake](long-name-revocation-falsely-confirmed.md).
 
-**Cost.** Processes of 0.3.0 do not obey an entry with a digest.
+**Cost.** None.
 
 **Test.** `TestAHolderWithALongNameCanBeRevoked` in `internal/lab/checks/txntest`.

@@ -16,8 +16,12 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// issuersLevel is the format level from which every server obeys a revocation with an issuer.
-const issuersLevel = 2
+const (
+	// maxRevokedNameBytes is the longest that a whole SPIFFE ID may be.
+	maxRevokedNameBytes = 2048
+	// issuersLevel is the format level from which every server obeys a revocation with an issuer.
+	issuersLevel = 2
+)
 
 // revoke adds a revocation to the log. Repeating it returns the first record.
 func (s *Server) revoke(r *http.Request) (any, error) {
@@ -28,6 +32,10 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 	revoked, err := request.Revocation()
 	if err != nil {
 		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	if request.Serial == "" && len(request.Name) > maxRevokedNameBytes {
+		return nil, httpjson.Errorf(http.StatusBadRequest,
+			"a name has at most %d bytes: revoke the certificate by its file", maxRevokedNameBytes)
 	}
 	if s.dialer.Identity == nil {
 		return nil, httpjson.Errorf(http.StatusConflict,
