@@ -41,6 +41,10 @@ an inbox would need a second thread.
 mishaps fail on the clients of 917675b2. It caught one fault of the new client: the probe of a Future's lock had two statements, and
 an exception between them kept the lock. Its own first version hung, because it raised inside an Event of the test.
 
+An independent check then found five faults that it had missed: [an idle uWSGI worker](bugs/uwsgi-idle-worker-keeps-hold.md), an idle
+thread that [ended](bugs/python-thread-not-restarted-after-main.md) [too soon](bugs/gevent-pool-thread-strands-client.md),
+[answers at a fork under gevent](bugs/gevent-fork-repeats-timestamps.md), and [a read lock at a fork](bugs/rust-child-hangs-after-fork.md).
+
 ## The cost
 
 Old and new ran in turn, three times, with three members and the agent on the same three cores. Other work kept the machine's load
@@ -61,6 +65,4 @@ above 100, so only a large difference could show. The figures are the lowest and
 
 - An exception between `hold()` and the `with` that takes it leaves that hold in place until the client is closed, as with any of
   Python's context managers. Ending a hold that is dropped would risk a snapshot instead.
-- After a fork in C, or any fork of a Rust program, the child has a copy of the parent's descriptor. If the parent is killed, its holds
-  last as long as the child. The client cannot close that copy, since the child may have reused its number.
 - A Rust program that is process 1, and forks a child into a new PID namespace without `exec`, has the same ID in both.

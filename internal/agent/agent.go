@@ -57,7 +57,8 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
 			machine.Sleep(ctx, fastlane.RetryAfter)
 			continue
 		}
-		allowance, leave, err := a.callers.join(processAt(conn))
+		process := processAt(conn)
+		allowance, leave, err := a.callers.join(process)
 		if err != nil {
 			// A new connection has room for one frame, so this cannot block.
 			_, _ = conn.Write(appendGoodbye(nil, 0, err))
@@ -66,6 +67,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
 		}
 		running.Go(func() {
 			defer leave()
+			defer closeAtExit(conn, process)()
 			a.serveSession(ctx, conn, allowance)
 		})
 	}

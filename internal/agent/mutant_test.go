@@ -35,6 +35,7 @@ func TestFaultsInTheAgentAreCaught(t *testing.T) {
 		"slices.EqualFunc(used, latest, haveSameKeys)", "len(latest) > 0")
 	caught("TestEachAnswerWasTrue", "never true", "pdroutes.go",
 		"outdated = append(outdated, each)", "_ = each")
+	caught("TestALongScan", "the region after", "pdroutes.go", " && !anyOverlap(used)", "")
 	caught("TestPDCallersThat", "unmarked Go client was not refused", "pd.go",
 		"if mayBeUnwrapped {", "if mayBeUnwrapped && false {")
 	caught("TestPDCallersThat", "client-go was not refused", "pdroutes.go",

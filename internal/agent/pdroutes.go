@@ -66,6 +66,9 @@ func regionOf(r *client.Route) *pdpb.Region {
 // Each lookup has a moment of its own, so a split or a merge between two of them makes an answer
 // that never was true. But a range's version never returns to an earlier one. So if a second round
 // of lookups finds every region unchanged, all of them held between the rounds (a double collect).
+//
+// A round of more regions than one message holds takes so long that, amid splits, it might never
+// find them unchanged. Each of those was true during the call, and it is enough that none overlap.
 func (p *pdService) atOneMoment(ctx context.Context, read func(finder) error) error {
 	var latest []*pdpb.Region
 	for {
@@ -81,7 +84,8 @@ func (p *pdService) atOneMoment(ctx context.Context, read func(finder) error) er
 			used = append(used, found)
 			return found, err
 		})
-		if err != nil || len(used) <= 1 {
+		isLongAndWhole := err == nil && len(used) > fastlane.MaxLookupKeys && !anyOverlap(used)
+		if err != nil || len(used) <= 1 || isLongAndWhole {
 			return err
 		}
 		latest = make([]*pdpb.Region, len(used))
@@ -108,6 +112,16 @@ func atOnce(ctx context.Context, count int, lookUp func(ctx context.Context, i i
 func contains(r *pdpb.Region, key []byte) bool {
 	span := client.Span{End: r.Region.EndKey}
 	return bytes.Compare(r.Region.StartKey, key) <= 0 && span.EndsAfter(key)
+}
+
+// anyOverlap takes regions in the order of their keys.
+func anyOverlap(regions []*pdpb.Region) bool {
+	for i := 1; i < len(regions); i++ {
+		if (client.Span{End: regions[i-1].Region.EndKey}).EndsAfter(regions[i].Region.StartKey) {
+			return true
+		}
+	}
+	return false
 }
 
 func haveSameKeys(a, b *pdpb.Region) bool {

@@ -7,14 +7,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client"
 )
-
-// letters are the keys at which a restless map splits, and that the tests look up.
-const letters = "abcdefghijkl"
 
 // restless is a map of ranges that may split or merge before any lookup.
 type restless struct {
@@ -22,6 +20,10 @@ type restless struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	lastID uint64
+	// keys are those at which it splits, and that the test looks up.
+	keys string
+	// It changes before one lookup in calm.
+	calm int
 	// history has every state of the map since the call began, the current one last.
 	history [][]client.Route
 }
@@ -29,14 +31,14 @@ type restless struct {
 func (m *restless) Refresh(_ context.Context, key []byte) (*client.Route, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for m.random.IntN(6) == 0 {
+	for m.random.IntN(m.calm) == 0 {
 		m.change(m.letter())
 	}
 	now := m.history[len(m.history)-1]
 	return &now[indexAt(now, key)], nil
 }
 
-func (m *restless) letter() []byte { return []byte{letters[m.random.IntN(len(letters))]} }
+func (m *restless) letter() []byte { return []byte{m.keys[m.random.IntN(len(m.keys))]} }
 
 // change makes a bound at a key, or removes the one that is there.
 func (m *restless) change(key []byte) {
@@ -74,10 +76,43 @@ func (m *restless) wasTrue(got []*pdpb.Region, answer func([]client.Route) []cli
 	})
 }
 
-func TestEachAnswerWasTrueAtOneMomentAmidSplitsAndMerges(t *testing.T) {
+func newRestless(keys string, calm int) *restless {
 	whole := client.Route{Range: 1, Replicas: []client.Replica{{ID: 1, Node: 1}}}
-	m := &restless{random: rand.New(rand.NewPCG(1, 2)), lastID: 1}
-	m.history = [][]client.Route{{whole}}
+	return &restless{
+		random: rand.New(rand.NewPCG(1, 2)), lastID: 1, keys: keys, calm: calm,
+		history: [][]client.Route{{whole}},
+	}
+}
+
+func TestALongScanEndsAmidChangesAndHasNoGapOrOverlap(t *testing.T) {
+	var keys []byte
+	for key := 1; key < 256; key++ {
+		keys = append(keys, byte(key))
+	}
+	m := newRestless(string(keys), 8)
+	for _, key := range keys {
+		m.change([]byte{key})
+	}
+	p := &pdService{Agent: New(newWorld(), m)}
+	for range 300 {
+		m.history = m.history[len(m.history)-1:]
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		scanned, err := p.ScanRegions(allowancePerConnection{}.TagConn(ctx, nil),
+			&pdpb.ScanRegionsRequest{Header: ours})
+		cancel()
+		must(t, err)
+		var end []byte
+		for _, region := range scanned.RegionMetas {
+			if string(region.StartKey) != string(end) {
+				t.Fatalf("the region after %q is %v", end, region)
+			}
+			end = region.EndKey
+		}
+	}
+}
+
+func TestEachAnswerWasTrueAtOneMomentAmidSplitsAndMerges(t *testing.T) {
+	m := newRestless("abcdefghijkl", 6)
 	p := &pdService{Agent: New(newWorld(), m)}
 	begin := func() context.Context {
 		m.history = m.history[len(m.history)-1:]

@@ -15,7 +15,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -60,27 +59,37 @@ func (l *guardedListener) check(conn net.Conn) error {
 	if err != nil {
 		return fmt.Errorf("cannot tell which user has connected: %w", err)
 	}
-	info, err := os.Stat(l.socket)
-	if err != nil {
-		return err
+	if caller == 0 || int(caller) == os.Getuid() {
+		return nil
 	}
-	if socket := info.Sys().(*syscall.Stat_t); !l.mayWrite(caller, socket) {
-		return fmt.Errorf("the user %d may not open %s: put it in the group %d",
-			caller, l.socket, socket.Gid)
+	path, err := filepath.Abs(l.socket)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
 	}
-	return nil
+	// The socket must be writable, and each directory above it searchable.
+	for needed := uint32(unix.W_OK); err == nil && path != "/"; needed = unix.X_OK {
+		var file unix.Stat_t
+		err = unix.Stat(path, &file)
+		if err == nil && !l.hasRight(caller, &file, needed) {
+			err = fmt.Errorf("the user %d may not open %s: put it in the group %d",
+				caller, path, file.Gid)
+		}
+		path = filepath.Dir(path)
+	}
+	return err
 }
 
-func (l *guardedListener) mayWrite(uid uint32, file *syscall.Stat_t) bool {
+// hasRight takes one of the three bits that a mode has for each class of users.
+func (l *guardedListener) hasRight(uid uint32, file *unix.Stat_t, right uint32) bool {
+	ofGroup := file.Mode>>3&right != 0
+	ofOthers := file.Mode&right != 0
 	switch {
-	case uid == 0:
-		return true
 	case uid == file.Uid:
-		return file.Mode&unix.S_IWUSR != 0
-	case isListedIn(uid, file.Gid) || l.runsIn(uid, file.Gid):
-		return file.Mode&unix.S_IWGRP != 0
+		return file.Mode>>6&right != 0
+	case ofGroup != ofOthers && (isListedIn(uid, file.Gid) || l.runsIn(uid, file.Gid)):
+		return ofGroup
 	}
-	return file.Mode&unix.S_IWOTH != 0
+	return ofOthers
 }
 
 // isListedIn says whether /etc/passwd or /etc/group puts a user in a group.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 )
@@ -21,6 +22,7 @@ func TestPDsPortAdmitsTheSocketsUsers(t *testing.T) {
 	must(t, err)
 	defer socket.Close()
 	must(t, os.Chown(path, owner, group))
+	must(t, os.Chown(filepath.Dir(path), owner, group))
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	listener := OnlyUsersOf(path, inner)
@@ -35,14 +37,17 @@ func TestPDsPortAdmitsTheSocketsUsers(t *testing.T) {
 	port := inner.Addr().(*net.TCPAddr).Port
 	for _, c := range []struct {
 		user       syscall.Credential
+		directory  os.FileMode
 		isAdmitted bool
 	}{
-		{syscall.Credential{Uid: 0, Gid: stranger}, true},
-		{syscall.Credential{Uid: owner, Gid: stranger}, true},
-		{syscall.Credential{Uid: stranger, Gid: stranger}, false},
-		{syscall.Credential{Uid: stranger + 1, Gid: group}, true},
-		{syscall.Credential{Uid: stranger + 2, Gid: stranger, Groups: []uint32{7, group}}, true},
+		{syscall.Credential{Uid: 0, Gid: stranger}, 0o755, true},
+		{syscall.Credential{Uid: owner, Gid: stranger}, 0o755, true},
+		{syscall.Credential{Uid: stranger, Gid: stranger}, 0o755, false},
+		{syscall.Credential{Uid: stranger + 1, Gid: group}, 0o700, false},
+		{syscall.Credential{Uid: stranger + 1, Gid: group}, 0o750, true},
+		{syscall.Credential{Uid: stranger + 2, Gid: 7, Groups: []uint32{8, group}}, 0o750, true},
 	} {
+		must(t, os.Chmod(filepath.Dir(path), c.directory))
 		// Java connects to an IPv4 address from an IPv6 socket, as the second does.
 		for _, host := range []string{"127.0.0.1", "::ffff:127.0.0.1"} {
 			cmd := exec.Command("bash", "-c", fmt.Sprintf("cat </dev/tcp/%s/%d", host, port))

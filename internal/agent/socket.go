@@ -120,3 +120,24 @@ func processAt(conn net.Conn) (process int32) {
 	})
 	return process
 }
+
+// closeAtExit closes a connection once a process has ended, unless stop has been called. A forked
+// child may have a copy of the caller's end, which would keep its dead parent's hold in force.
+func closeAtExit(conn net.Conn, process int32) (stop func()) {
+	fd, err := unix.PidfdOpen(int(process), unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return func() {} // The process is in another container, or cannot be watched.
+	}
+	watched := os.NewFile(uintptr(fd), "pidfd")
+	raw, _ := watched.SyscallConn() // It fails only for a nil file.
+	go func() {
+		hasEnded := func(fd uintptr) bool {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return ready > 0
+		}
+		if raw.Read(hasEnded) == nil {
+			conn.Close()
+		}
+	}()
+	return func() { watched.Close() }
+}

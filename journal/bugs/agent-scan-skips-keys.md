@@ -13,6 +13,8 @@ merged into the next. No region in the answer had the left half's keys.
 they all held between the two rounds. Going on from the last region that was kept would have closed the hole, but could still join regions
 that never existed together.
 
+Long scans [now do without the second round](agent-scans-starve-amid-splits.md).
+
 **Cost.** Twice the lookups, and one more round trip. On a crowded machine, 40 callers got 947 and 1,786 scans, against 921 and 1,080
 before, so the noise is larger.
 

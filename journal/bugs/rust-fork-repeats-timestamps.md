@@ -13,7 +13,7 @@ earlier ones. The child timed out.
 nothing, even when they are dropped. It takes none of the parent's locks, since another thread may have had one at the fork. See [one owner
 for each connection](../one-owner.md). The same change lets the client outlast a failure to start its thread, and a waker that panics.
 
-**Cost.** Two `getpid` calls and a read lock for each call, which the timings do not show.
+**Cost.** Two `getpid` calls for each call, which the timings do not show.
 
 **Test.** `TestClientsOutlastMishaps/Rust/forks` in `internal/lab/checks/agenttest` (`make clients`). It fails on the old client. It forks
 30 times while another thread calls.

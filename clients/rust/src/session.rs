@@ -13,7 +13,7 @@ use std::io::{self, BufReader, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 use std::{mem, process, thread};
@@ -33,8 +33,9 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 pub(crate) struct Session {
     pub(crate) path: PathBuf,
     process: u32,
-    /// The session of a forked child. The parent never writes it, so a fork cannot leave it locked.
+    /// The session of a forked child. The parent never locks it, so a fork cannot leave it locked.
     successor: RwLock<Option<Arc<Session>>>,
+    has_successor: AtomicBool,
     history: Arc<History>,
     state: Mutex<State>,
 }
@@ -101,6 +102,7 @@ impl Session {
             path,
             process: process::id(),
             successor: RwLock::default(),
+            has_successor: AtomicBool::new(false),
             history,
             state,
         })
@@ -108,14 +110,16 @@ impl Session {
 
     /// Returns this process's session, which is the last, since an ancestor's ID can be used again.
     pub(crate) fn of_this_process(self: &Arc<Self>) -> Arc<Self> {
+        if !self.has_successor.load(Relaxed) && !self.is_inherited() {
+            return self.clone();
+        }
         if let Some(successor) = &*self.successor.read().unwrap() {
             return successor.of_this_process();
         }
-        if !self.is_inherited() {
-            return self.clone();
-        }
         let own = Self::new(self.path.clone(), self.history.clone());
-        self.successor.write().unwrap().get_or_insert(own).clone()
+        let mut successor = self.successor.write().unwrap();
+        self.has_successor.store(true, Relaxed);
+        successor.get_or_insert(own).clone()
     }
 
     /// Says whether this is a copy, in the child of a fork.

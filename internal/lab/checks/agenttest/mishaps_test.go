@@ -66,8 +66,10 @@ func TestClientsOutlastMishaps(t *testing.T) {
 		"Python/greenlets":  "exec " + debianPython + " mishaps.py gevent_waiting",
 		"Python/interrupts": python + "interrupts",
 		"Python/memory":     python + "memory",
+		"Python/orphan":     python + "dead_parent",
 		"Python/shortages":  python + "shortages",
 		"Rust/forks":        rust + "forks",
+		"Rust/locks":        rust + "forks-often",
 		"Rust/waker":        rust + "panicking-waker",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -207,6 +207,16 @@ def fork_in_c() -> None:
     hold_and_wait()
 
 
+def dead_parent() -> None:
+    """Dies while it holds 5. Its child of a fork in C has a copy of the connection."""
+    client.hold(5)
+    report(client.timestamps(1))
+    time.sleep(0.2)  # Such a fork needs every other thread to be idle.
+    if ctypes.PyDLL(None).fork():
+        os._exit(0)
+    hold_and_wait()
+
+
 def gevent() -> None:
     """Forks while it holds 5. The child, in which the client's greenlet lives on, must not."""
     with client.hold(5):

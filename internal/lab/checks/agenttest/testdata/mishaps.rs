@@ -4,7 +4,7 @@ use std::future::Future;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::task::{Context, Wake};
 use std::time::Duration;
 use std::{env, ptr, thread};
@@ -22,6 +22,7 @@ fn main() {
     let client = Client::from_env().with_timeout(Duration::from_secs(60));
     match env::args().nth(1).unwrap().as_str() {
         "forks" => forks(&client),
+        "forks-often" => forks_often(&client),
         _ => panicking_waker(&client),
     }
     let _hold = client.hold(7);
@@ -72,6 +73,33 @@ fn forks(client: &Client) {
         }
         is_done.store(true, SeqCst);
         assert_eq!(status, 0, "a child has failed");
+    });
+}
+
+/// Forks while other threads do nothing but enter the client, so that they often have its locks.
+fn forks_often(client: &Client) {
+    let is_done = AtomicBool::new(false);
+    let (started, mut status) = (Barrier::new(3), 0);
+    report(client, 1);
+    thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| {
+                started.wait();
+                while !is_done.load(SeqCst) {
+                    drop(client.request_timestamps(0));
+                }
+            });
+        }
+        started.wait();
+        for _ in 0..200 {
+            let child = unsafe { fork() };
+            if child == 0 {
+                drop(client.request_timestamps(0));
+                unsafe { _exit(0) }
+            }
+            unsafe { waitpid(child, ptr::addr_of_mut!(status), 0) };
+        }
+        is_done.store(true, SeqCst);
     });
 }
 
