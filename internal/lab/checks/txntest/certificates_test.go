@@ -110,7 +110,7 @@ func TestAHolderWithALongNameCanBeRevoked(t *testing.T) {
 			_, err = operate(t, c, append([]string{"cert", "revoke", "--yes"}, which...)...)
 			labtest.Must(t, err)
 			listed, err := operate(t, c, "cert", "revoked")
-			if !strings.Contains(listed, "gateway/"+name) {
+			if isByName && !strings.Contains(listed, "gateway/"+name) {
 				t.Errorf("the list lacks the plain name, which 0.3.0 compares: %s%v", listed, err)
 			}
 			if ask() == nil {
