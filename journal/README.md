@@ -30,6 +30,9 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [new-frames](new-frames.md) | The frames for lingering, errands as datagrams and tickets, and why not QUIC. |
 | [links-without-connections](links-without-connections.md) | How a gateway keeps sessions without connections, and leaves a broken flow without feeding an overload. |
 | [agent](agent.md) | How gateways in other languages get the Go client's failover, and what that adds. |
+| [one-owner](one-owner.md) | How the agent's clients outlast forks, signals, finalizers and shortages. |
+| [choosing-a-cluster](choosing-a-cluster.md) | Whose word a process takes for which cluster is its own. |
+| [the-clocks-lead](the-clocks-lead.md) | How floors allow for a lead over the wall clocks, and when keepers' clocks are believed. |
 | [first-contact](first-contact.md) | How a gateway gets all its tickets with one handshake, and what bounds a fleet's start. |
 | [fleet-start](fleet-start.md) | The roofline of a fleet's start, what held it above that, and what a member's restart costs. |
 | [tickets](tickets.md) | A frontend's sessions without connections: the table, its sharing, and what a fleet's start now takes. |
@@ -186,6 +189,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [request-limits](request-limits.md) | What one request may cost a storage node. |
 | [lanes](lanes.md) | Why one peer or gateway cannot fill a storage node's memory, or take its loop. |
 | [invented-timestamps](invented-timestamps.md) | Why a storage node refuses a timestamp that the oracle has not reached. |
+| [bound-tickets](bound-tickets.md) | Why a stolen state directory lets nobody pose as a frontend. |
+| [one-budget](one-budget.md) | What all callers together may hold, in memory and descriptors. |
 
 ## For operators
 

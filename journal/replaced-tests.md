@@ -1941,3 +1941,7 @@ No second reader has checked these yet.
 
 `TestNodesCollectOnlyAtASafePointThatTheRollHas` raised the safe point while the keepers were away, and demanded that this succeeds, which
 was [the bug](bugs/restore-lowers-safe-point.md). It now demands that the raise is made and not confirmed. Its other assertions are the same.
+
+## The changelog's first heading
+
+`TestTheChangelogBeginsWithThisRelease` now passes over one section named Unreleased. The first heading after it must still be the programs' release.
