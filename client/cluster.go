@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,24 +18,22 @@ import (
 
 const clusterHeader = "Meridian-Cluster"
 
-// surveySeed casts a seed's vote.
+// surveySeed casts a seed's vote. A frontend answers HEAD by itself, even while there is no leader.
 func (r *Router) surveySeed(ctx context.Context, addr string) {
 	briefly, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	if cluster, unproven := r.askSeed(briefly, addr); cluster != 0 {
-		_ = r.cluster.Vote(ctx, addr, cluster, unproven, r.askSeed) // A lookup gets the same error.
+	if answer, err := r.call(briefly, http.MethodHead, addr, "/route/v1"); err == nil {
+		answer.Body.Close()
+		_ = r.checkCluster(ctx, addr, answer) // A lookup gets the same error.
 	}
 }
 
-// askSeed is a fastlane.AskSeed. A frontend answers HEAD by itself, even while there is no leader.
-func (r *Router) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
-	answer, err := r.call(ctx, http.MethodHead, addr, "/route/v1")
-	if err != nil {
-		return 0, false
+// dialFrontend connects as the Router's requests do.
+func (r *Router) dialFrontend(ctx context.Context, addr string) (net.Conn, error) {
+	if r.guard != nil {
+		return r.http.Transport.(*http.Transport).DialTLSContext(ctx, "tcp", addr)
 	}
-	answer.Body.Close()
-	cluster, _ = strconv.ParseUint(answer.Header.Get(clusterHeader), 10, 64)
-	return cluster, fastlane.MustProve(answer.TLS)
+	return dialTCP(ctx, addr)
 }
 
 // checkCluster returns an error if an answer is from another cluster than the Router's own. It may
@@ -52,7 +51,8 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 		// Without a choice, the list is from a seed of an earlier build, which may never vote.
 		r.cluster.Adopt(cluster)
 	}
-	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), r.askSeed)
+	ask := fastlane.AskAddressesBy(r.dialFrontend)
+	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), ask)
 	if err == nil {
 		err = r.cluster.Check(cluster)
 	}

@@ -83,6 +83,18 @@ func Resolve(ctx context.Context, addr string, try int) (netip.AddrPort, error) 
 	return netip.ParseAddrPort(net.JoinHostPort(ips[try%len(ips)], port))
 }
 
+// ResolveAll returns each IP:PORT that the name in HOST:PORT stands for. It returns none for an IP
+// address, or if the lookup fails.
+func ResolveAll(ctx context.Context, addr string) (targets []string) {
+	if n, port := nameIn(addr); n != nil {
+		ips, _ := n.addresses(ctx)
+		for _, ip := range ips {
+			targets = append(targets, net.JoinHostPort(ip, port))
+		}
+	}
+	return targets
+}
+
 // AwaitLookups waits until the hosts of addrs have been looked up, or until shortly after the first
 // has been found. A short-lived command calls it before its own time limits begin to run.
 func AwaitLookups(ctx context.Context, addrs []string) {

@@ -4,17 +4,13 @@ package fastlane
 // seeds. Addresses are reused, so another cluster may answer at one of them, and its timestamps and
 // routes must never be used. Believing the first answer would leave that to a race.
 //
-// So the seeds vote, and a cluster is chosen once it answers at most of them. The choice is final:
-// by the time that the seeds say otherwise, they may all have been given away.
-//
-// Most seeds may also be gone for good, as after `meridian recover`. But a caller's own failures do
-// not show that: its datagrams may be blocked, it may have tried the wrong address of a name, or it
-// may have tried before the seed was up. So they count for nothing. If a second has passed without
-// a choice, each seed that has not voted is asked anew, over TCP. Only if none of them then names
-// another cluster is one with fewer votes chosen. See journal/choosing-a-cluster.md.
+// So a cluster is chosen only if most of the seeds are its own. A seed is its own if it has
+// answered with that cluster's ID, which is its vote. Seeds may also be dead, so a silent one
+// counts for a cluster that names it as one of its frontends, now or formerly. Silence alone never
+// counts, however long it lasts. The choice is final: by the time that the seeds say otherwise,
+// they may all have been given away. See journal/choosing-a-cluster.md.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +22,16 @@ import (
 	"time"
 )
 
-// silentSeedWait is how long the seeds have to vote unasked. Those that are then asked have twice
-// as long, which allows for a lost SYN, or for a TLS handshake at a round trip of 0.5 s.
+// silentSeedWait is how long the seeds have to vote before a cluster may speak for them. That
+// spares a fleet's start the connections, and keeps one liar from outrunning the honest seeds.
 const silentSeedWait = time.Second
 
-// AskSeed connects to addr, and returns the cluster of the process there, or zero if that names
-// none before ctx ends. Unproven is MustProve of that connection.
-type AskSeed = func(ctx context.Context, addr string) (cluster uint64, unproven bool)
+// ErrTooFewSeeds is wrapped in the error of a Vote for a cluster that has not most of the seeds.
+var ErrTooFewSeeds = errors.New("no cluster has most of the given addresses")
+
+// AskAddresses returns the addresses that the process at addr names as its cluster's, or nil if it
+// does not answer, or is no longer of that cluster.
+type AskAddresses = func(ctx context.Context, addr string, cluster uint64) []string
 
 // ClusterChoice decides which cluster is a caller's own. It is safe for concurrent use.
 type ClusterChoice struct {
@@ -83,10 +82,10 @@ func (c *ClusterChoice) Adopt(cluster uint64) {
 }
 
 // Vote notes the cluster of the process at addr, and waits for the choice. It returns an error if
-// the seeds disagree, or if the context ends first. Unproven is MustProve of that connection. If
-// too few seeds vote, it asks the others, and then takes up to 3 s.
+// the context ends first, or if no cluster has most of the seeds so far. The caller may then vote
+// again. Unproven is MustProve of that connection.
 func (c *ClusterChoice) Vote(
-	ctx context.Context, addr string, cluster uint64, unproven bool, ask AskSeed,
+	ctx context.Context, addr string, cluster uint64, unproven bool, ask AskAddresses,
 ) error {
 	if c.Chosen() != 0 {
 		return nil
@@ -94,15 +93,11 @@ func (c *ClusterChoice) Vote(
 	if !c.note(addr, vote{cluster, unproven}) {
 		return errors.New("none of the given addresses has named a cluster yet")
 	}
-	for {
-		c.joinCanvass(ctx, ask)
-		if c.Chosen() != 0 {
-			return nil
-		}
-		if err := cmp.Or(c.disagreement(), ctx.Err()); err != nil {
-			return err
-		}
+	c.joinCanvass(ctx, ask)
+	if c.Chosen() != 0 {
+		return nil
 	}
+	return errors.Join(c.whyUndecided(), ctx.Err())
 }
 
 // note counts a vote, and makes the choice if no other vote could change it.
@@ -119,14 +114,14 @@ func (c *ClusterChoice) note(addr string, v vote) (isSeed bool) {
 			c.Adopt(cluster)
 		}
 	}
-	if len(c.unheard()) == 0 {
-		c.adoptUncontested()
+	if clusters := slices.Collect(maps.Keys(c.votes())); len(clusters)+len(c.unheard()) == 1 {
+		c.Adopt(clusters[0]) // All have voted, and at most relays contradict the members.
 	}
 	return true
 }
 
 // joinCanvass waits for the canvass that is under way, or makes one.
-func (c *ClusterChoice) joinCanvass(ctx context.Context, ask AskSeed) {
+func (c *ClusterChoice) joinCanvass(ctx context.Context, ask AskAddresses) {
 	c.mu.Lock()
 	if canvassed := c.canvassed; canvassed != nil {
 		c.mu.Unlock()
@@ -140,37 +135,57 @@ func (c *ClusterChoice) joinCanvass(ctx context.Context, ask AskSeed) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if ctx.Err() == nil { // Seeds that were not given their full time may still have answered.
-		c.adoptUncontested()
-	}
 	close(c.canvassed)
 	c.canvassed = nil
 }
 
-// canvass gives the seeds time to vote, and then asks those that have not.
-func (c *ClusterChoice) canvass(ctx context.Context, ask AskSeed) {
+// canvass gives the seeds time to vote, and then asks those that have for their addresses.
+func (c *ClusterChoice) canvass(ctx context.Context, ask AskAddresses) {
 	unasked, cancel := context.WithTimeout(ctx, silentSeedWait)
 	defer cancel()
 	c.await(unasked, nil)
-	if c.Chosen() != 0 || ctx.Err() != nil {
+	c.mu.Lock()
+	voters := maps.Clone(c.seeds)
+	unheard := c.unheard()
+	isContested := len(c.votes()) != 1
+	c.mu.Unlock()
+	if c.Chosen() != 0 || ctx.Err() != nil || isContested {
 		return
 	}
-	c.mu.Lock()
-	unheard := c.unheard()
-	c.mu.Unlock()
-	// A seed that fails because ctx has ended must not pass for one that is gone.
-	asked, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*silentSeedWait)
+	maps.DeleteFunc(voters, func(_ string, v vote) bool { return v.cluster == 0 })
+	ctx, cancel = context.WithTimeout(ctx, ConnectTime)
 	defer cancel()
-	ended := make(chan struct{}, len(unheard))
-	for _, addr := range unheard {
+	ended := make(chan struct{}, len(voters))
+	for addr, v := range voters {
 		go func() {
-			cluster, unproven := ask(asked, addr)
-			c.note(addr, vote{cluster, unproven})
+			findAmong(ctx, unheard, ask(ctx, addr, v.cluster), func(named []string) {
+				c.weighNamed(v.cluster, named)
+			})
 			ended <- struct{}{}
 		}()
 	}
-	for range unheard {
+	for range voters {
 		c.await(ctx, ended)
+	}
+}
+
+// weighNamed chooses a cluster that no seed contradicts, if it has most of the seeds together with
+// those that it has named.
+func (c *ClusterChoice) weighNamed(cluster uint64, named []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	votes := c.votes()
+	own := votes[cluster]
+	if own == 0 || len(votes) > 1 {
+		return
+	}
+	for _, addr := range c.unheard() {
+		if slices.Contains(named, addr) {
+			own++
+		}
+	}
+	if 2*own > len(c.seeds) {
+		c.Adopt(cluster)
 	}
 }
 
@@ -193,13 +208,6 @@ func (c *ClusterChoice) unheard() (addrs []string) {
 	return addrs
 }
 
-// adoptUncontested chooses the only cluster that has votes. The lock must be held.
-func (c *ClusterChoice) adoptUncontested() {
-	if clusters := slices.Collect(maps.Keys(c.votes())); len(clusters) == 1 {
-		c.Adopt(clusters[0])
-	}
-}
-
 // votes counts the seeds of each cluster. If members and relays disagree, it counts only members,
 // so that a relay that lies cannot keep a gateway from starting.
 func (c *ClusterChoice) votes() map[uint64]int {
@@ -220,19 +228,21 @@ func (c *ClusterChoice) votes() map[uint64]int {
 	return all
 }
 
-// disagreement returns an error if the seeds name several clusters.
-func (c *ClusterChoice) disagreement() error {
+// whyUndecided names what each seed has said, and the remedy.
+func (c *ClusterChoice) whyUndecided() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.votes()) < 2 {
-		return nil
-	}
 	var found []string
 	for _, addr := range slices.Sorted(maps.Keys(c.seeds)) {
 		if cluster := c.seeds[addr].cluster; cluster != 0 {
 			found = append(found, fmt.Sprintf("%s is of cluster %d", addr, cluster))
 		}
 	}
-	return fmt.Errorf("%s, and no cluster answers at most of the addresses: "+
-		"leave out those of the other cluster", strings.Join(found, ", "))
+	remedy := "leave out those of the other cluster"
+	if len(c.votes()) < 2 {
+		silent := strings.Join(slices.Sorted(slices.Values(c.unheard())), ", ")
+		found = append(found, "nothing has answered at "+silent)
+		remedy = "start those, or list only addresses that answer"
+	}
+	return fmt.Errorf("%w: %s: %s", ErrTooFewSeeds, strings.Join(found, ", "), remedy)
 }

@@ -38,9 +38,8 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 		},
 		"a majority waits for nobody": {[]answer{{0, own, false}, {0, own, false}, never}, own, 0},
 		"failed seeds cost a second":  {[]answer{{0, own, false}, {}, {}}, own, time.Second},
-		"silent seeds cost 3 s": {
-			[]answer{{0, own, false}, never, never}, own, 3 * time.Second,
-		},
+		"silent seeds cost a second":  {[]answer{{0, own, false}, never, never}, own, time.Second},
+		"silence is no vote":          {[]answer{{0, other, false}, never, {}}, 0, 0},
 		"a tie": {
 			[]answer{{0, other, false}, {soon, own, false}, never}, 0, 0,
 		},
@@ -54,11 +53,11 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				addrs := strings.Split("abc"[:len(c.seeds)], "")
 				choice := NewClusterChoice(addrs)
-				ask := func(ctx context.Context, addr string) (uint64, bool) {
-					if c.seeds[slices.Index(addrs, addr)].after > 0 {
-						<-ctx.Done()
+				ask := func(_ context.Context, addr string, cluster uint64) []string {
+					if cluster == own {
+						return addrs
 					}
-					return 0, false
+					return []string{addr}
 				}
 				for i, a := range c.seeds {
 					timer := time.AfterFunc(a.after, func() {
@@ -85,19 +84,17 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 	}
 }
 
-func TestAVoterThatLeavesDecidesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		choice := NewClusterChoice([]string{"a", "b", "c"})
-		ctx, cancel := context.WithTimeout(t.Context(), 1100*time.Millisecond)
-		defer cancel()
-		err := choice.Vote(ctx, "a", 1, false, func(ctx context.Context, _ string) (uint64, bool) {
-			<-ctx.Done()
-			return 0, false
-		})
-		if err == nil || choice.Chosen() != 0 {
-			t.Errorf("it chose %d before the seeds had had their time", choice.Chosen())
+func TestASeedIsNamedUnderAnotherNameForItsAddress(t *testing.T) {
+	for seed, named := range map[string]string{
+		"localhost:1": "127.0.0.1:1", "127.0.0.1:1": "localhost:1",
+	} {
+		var found []string
+		seeds := []string{seed, "127.0.0.1:2"}
+		findAmong(t.Context(), seeds, []string{named}, func(latest []string) { found = latest })
+		if !slices.Equal(found, seeds[:1]) {
+			t.Errorf("%s names %v among %v", named, found, seeds)
 		}
-	})
+	}
 }
 
 // drawnSeed is what a gateway meets at one address.
@@ -105,6 +102,8 @@ type drawnSeed struct {
 	// cluster is zero if nobody is there. A connection is then refused, unless isSilent.
 	cluster  uint64
 	isSilent bool
+	// namedBy is the cluster that names a seed at which nobody is, or zero.
+	namedBy uint64
 	// Connections are refused until upAt, and then take delay.
 	upAt, delay time.Duration
 	// ticketErr is ErrNoTicket if the link connects at once. With another error it fails without
@@ -124,10 +123,11 @@ func drawSeeds(random *rand.Rand) drawnSeeds {
 		return time.Duration(random.IntN(2)*random.IntN(ms)) * time.Millisecond
 	}
 	for i := range 1 + random.IntN(6) {
-		seeds.at[fmt.Sprint("seed", i)] = drawnSeed{
+		seeds.at[fmt.Sprint("127.0.0.1:", i+1)] = drawnSeed{
 			cluster:   []uint64{0, 1, 1, 2}[random.IntN(4)],
 			isSilent:  random.IntN(2) == 0,
-			upAt:      upTo(1000),
+			namedBy:   random.Uint64N(3),
+			upAt:      upTo(5000),
 			delay:     upTo(2000),
 			ticketErr: []error{ErrNoTicket, ErrNoTicket, errBounced, nil}[random.IntN(4)],
 		}
@@ -155,27 +155,38 @@ func (d drawnSeeds) dial(ctx context.Context, addr string) (net.Conn, error) {
 	go func() {
 		_, _ = io.ReadFull(far, make([]byte, len(Magic)))
 		if s, _, err := Accept(far); err == nil {
+			for other, at := range d.at {
+				if s.WantsAddresses && at.cluster == 0 && at.namedBy == seed.cluster {
+					s.Addresses = append(s.Addresses, other)
+				}
+			}
 			s.Welcome(seed.cluster)
+			s.Send(Frame{Kind: Roster})
 			_, _ = io.Copy(io.Discard, far)
 		}
 	}()
 	return near, nil
 }
 
-// rightChoice is the cluster at most of the seeds, or else the only one. isDue is false if no link
-// ever connects to a frontend.
-func (d drawnSeeds) rightChoice() (cluster uint64, isDue bool) {
-	var count [3]int
+// judge says whether a cluster has most of the seeds, and whether the links must have found that
+// out, since enough of them connect.
+func (d drawnSeeds) judge(cluster uint64) (hasMost, isDue bool) {
+	var there, heard, named, others int
 	for _, seed := range d.at {
-		count[seed.cluster]++
-		isDue = isDue || (seed.cluster != 0 && seed.ticketErr == ErrNoTicket)
-	}
-	for own, other := range map[uint64]uint64{1: 2, 2: 1} {
-		if 2*count[own] > len(d.at) || (count[own] > 0 && count[other] == 0) {
-			cluster = own
+		switch {
+		case seed.cluster == cluster && seed.ticketErr == ErrNoTicket:
+			there++
+			heard++
+		case seed.cluster == cluster:
+			there++
+		case seed.cluster != 0:
+			others++
+		case seed.namedBy == cluster:
+			named++
 		}
 	}
-	return cluster, isDue
+	isDue = 2*heard > len(d.at) || (heard > 0 && others == 0 && 2*(heard+named) > len(d.at))
+	return 2*(there+named) > len(d.at), isDue
 }
 
 func TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds(t *testing.T) {
@@ -193,11 +204,14 @@ func TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds(t *testing.T) {
 			for _, addr := range addrs {
 				caller.Link(t.Context(), addr)
 			}
-			time.Sleep(10 * time.Second)
-			want, isDue := seeds.rightChoice()
-			if got := choice.Chosen(); got != want && (isDue || got != 0) {
-				t.Fatalf("draw %d chose cluster %d and not %d, among %+v",
-					randomSeed, got, want, seeds.at)
+			time.Sleep(30 * time.Second)
+			for cluster := uint64(1); cluster <= 2; cluster++ {
+				isChosen := choice.Chosen() == cluster
+				hasMost, isDue := seeds.judge(cluster)
+				if (isChosen && !hasMost) || (isDue && !isChosen) {
+					t.Fatalf("draw %d chose cluster %d, among %+v",
+						randomSeed, choice.Chosen(), seeds.at)
+				}
 			}
 		})
 	}

@@ -58,22 +58,14 @@ func (l *Link) greet(
 	return s, cluster, nil
 }
 
-// askSeed is an AskSeed. Its connection is no link's, so it waits for no ticket, spread or backoff.
-func (c *Caller) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
+// dialUnrevoked is for a connection that no Admit will judge.
+func (c *Caller) dialUnrevoked(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := c.Dial(ctx, addr)
-	if err != nil {
-		return 0, false
+	if err == nil && c.IsRevoked != nil && c.IsRevoked(stateOf(conn).PeerCertificates[0]) {
+		conn.Close()
+		return nil, errors.New("its certificate is revoked")
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if state := stateOf(conn); c.IsRevoked != nil && c.IsRevoked(state.PeerCertificates[0]) {
-		return 0, false
-	}
-	s, cluster, err := open(conn, c.Frontend, c.wants())
-	if err != nil {
-		return 0, false
-	}
-	return cluster, s.MustProve
+	return conn, err
 }
 
 // admitAndRead reads the connection while the session's admission is being decided, and afterwards.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -46,6 +47,9 @@ type Session struct {
 	WantsLeaderClock bool
 	// WantsZones tells a frontend that the caller reads zones in a roster.
 	WantsZones bool
+	// WantsAddresses tells a frontend to set Addresses, which the Welcome then takes to the caller.
+	WantsAddresses bool
+	Addresses      []string
 	// WantsCheckIns tells a frontend that the caller would send a CheckIn in place of a Check.
 	WantsCheckIns bool
 	// WantsLingering tells a frontend that the caller's batches can linger.
@@ -96,6 +100,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
 	s.WantsErrands = Features(hello.Serial)&FeatureLookupErrands != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
+	s.WantsAddresses = Features(hello.Serial)&FeatureAddresses != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
 	s.WantsCheckIns = Features(hello.Serial)&FeatureCheckIns != 0
 	if s.WantsCheckIns {
@@ -117,7 +122,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 
 // Welcome completes the handshake that Accept began. Set ID and Features first.
 func (s *Session) Welcome(cluster uint64) {
-	body := le.AppendUint64(nil, cluster)
+	body := append(le.AppendUint64(nil, cluster), strings.Join(s.Addresses, ",")...)
 	s.Send(Frame{Kind: Welcome, Serial: uint64(s.Features), Body: body})
 }
 
@@ -134,6 +139,9 @@ func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster u
 		return nil, 0, errors.New("it does not speak the fast lane: check the address")
 	}
 	s.ID = welcome.Session
+	if wants&FeatureAddresses != 0 {
+		s.Addresses = splitAddresses(welcome.Body[8:])
+	}
 	s.Features = Features(welcome.Serial)
 	s.MustProve = MustProve(stateOf(conn))
 	if s.MustProve && s.Features&FeatureProofs == 0 {

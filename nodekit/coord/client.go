@@ -66,15 +66,19 @@ type Config struct {
 	Now func() time.Duration
 	// Choice may be nil if Client.Joined is set before the first search for a leader.
 	Choice ClusterChoice
+	// AskAddresses tells Choice of the former members too. It may be nil. The client module's
+	// fastlane.AskAddressesBy makes one.
+	AskAddresses func(ctx context.Context, addr string, cluster uint64) []string
 }
 
 // ClusterChoice decides which cluster a node joins, since another may answer at one of its seeds.
 // The client module's fastlane.ClusterChoice is one.
 type ClusterChoice interface {
-	// Vote notes a seed's cluster, and waits for the choice. It may ask the other seeds.
+	// Vote notes a seed's cluster, and waits for the choice. It may ask which addresses are that
+	// cluster's.
 	Vote(
 		ctx context.Context, addr string, cluster uint64, unproven bool,
-		ask func(ctx context.Context, addr string) (cluster uint64, unproven bool),
+		ask func(ctx context.Context, addr string, cluster uint64) []string,
 	) error
 	// Chosen is 0 until the choice is made.
 	Chosen() uint64

@@ -80,10 +80,17 @@ func (c *Client) getMembers(ctx context.Context, addr string) (*pdpb.GetMembersR
 	return Call(c.withFencedIn(ctx), pd.GetMembers, &pdpb.GetMembersRequest{})
 }
 
-// askSeed returns zero unless the member at addr names its cluster.
-func (c *Client) askSeed(ctx context.Context, addr string) (cluster uint64, unproven bool) {
-	answer, _ := c.getMembers(ctx, addr)
-	return answer.GetHeader().GetClusterId(), false
+// askAddresses adds the present members, which PD names too.
+func (c *Client) askAddresses(ctx context.Context, addr string, cluster uint64) (named []string) {
+	if answer, _ := c.getMembers(ctx, addr); answer.GetHeader().GetClusterId() == cluster {
+		for _, member := range answer.GetMembers() {
+			named = append(named, addrOf(member))
+		}
+	}
+	if c.config.AskAddresses == nil {
+		return named
+	}
+	return append(named, c.config.AskAddresses(ctx, addr, cluster)...)
 }
 
 func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
@@ -91,7 +98,7 @@ func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
 	own := c.Joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
 	if own == 0 && theirs != 0 && err == nil && theirs != c.OnDisk.Load() {
-		err = c.config.Choice.Vote(ctx, addr, theirs, false, c.askSeed)
+		err = c.config.Choice.Vote(ctx, addr, theirs, false, c.askAddresses)
 		own = c.config.Choice.Chosen()
 	}
 	if err == nil && own != 0 && theirs != own {

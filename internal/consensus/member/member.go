@@ -162,6 +162,10 @@ func Start(config Config) (_ *Member, err error) {
 		status: m.node.Status(),
 		next:   make(chan struct{}),
 	})
+	var peers []string
+	for _, peer := range config.Peers {
+		peers = append(peers, peer.Addr)
+	}
 	m.frontend, err = frontend.Open(frontend.Config{
 		Machine:   config.Machine,
 		Identity:  config.Identity,
@@ -170,6 +174,7 @@ func Start(config Config) (_ *Member, err error) {
 		Zone:      config.Zone,
 		XDPDevice: config.XDPDevice,
 		Member:    m,
+		Peers:     peers,
 		Hold:      holdTimeout,
 		Issuer:    m.issuer,
 	})

@@ -33,10 +33,11 @@ type Client struct {
 // NewClient returns a client that first asks the members at the seeds' addresses.
 func NewClient(dialer port.Dialer, seeds []string) *Client {
 	c := &Client{Client: coord.New(coord.Config{
-		Seeds:  seeds,
-		Dial:   func(addr string) (*grpc.ClientConn, error) { return dial(dialer, addr) },
-		Now:    dialer.Machine.Now,
-		Choice: fastlane.NewClusterChoice(seeds),
+		Seeds:        seeds,
+		Dial:         func(addr string) (*grpc.ClientConn, error) { return dial(dialer, addr) },
+		Now:          dialer.Machine.Now,
+		Choice:       fastlane.NewClusterChoice(seeds),
+		AskAddresses: fastlane.AskAddressesBy(dialer.Dial),
 	})}
 	c.Issued = kvapi.NewIssued(dialer.Machine.Now, func(ctx context.Context) (uint64, error) {
 		return takeTimestamp(ctx, c.Leader())

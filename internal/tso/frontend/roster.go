@@ -24,6 +24,8 @@ const (
 	// about a thousand relays. The members run out of time for their polls long before that
 	// (docs/sizing.md).
 	maxHeardBytes = 32 << 10
+	// maxDeparted former addresses fit into a Welcome, however long they are.
+	maxDeparted = 128
 	// A loop that has not polled since its last check has its links checked only once in
 	// idleCheckTicks announcements.
 	idleCheckTicks = 8
@@ -52,6 +54,8 @@ type publishedRoster struct {
 	body, bodyWithoutZones []byte
 	frontends              []fastlane.Frontend
 	pages                  []fastlane.Page
+	// departed has the last addresses that have left the roster while this process has run.
+	departed []string
 }
 
 type announcement struct {
@@ -67,7 +71,32 @@ func (r *roster) publish(body []byte) {
 	for _, frontend := range frontends {
 		withoutZones = fastlane.AppendFrontends(withoutZones, frontend.ReadableWith(0))
 	}
-	r.published.Store(&publishedRoster{body, withoutZones, frontends, fastlane.Paginate(frontends)})
+	departed := r.published.Load().departedFrom(frontends)
+	pages := fastlane.Paginate(frontends)
+	r.published.Store(&publishedRoster{body, withoutZones, frontends, pages, departed})
+}
+
+// departedFrom returns the field departed for the version that follows p, which may be nil.
+func (p *publishedRoster) departedFrom(next []fastlane.Frontend) []string {
+	if p == nil {
+		return nil
+	}
+	stays := make(map[string]bool, len(next))
+	for _, frontend := range next {
+		stays[frontend.Addr] = true
+	}
+	departed := slices.Clone(p.departed)
+	for _, frontend := range p.frontends {
+		departed = append(departed, frontend.Addr)
+	}
+	departed = slices.DeleteFunc(departed, func(addr string) bool { return stays[addr] })
+	return departed[max(0, len(departed)-maxDeparted):]
+}
+
+// otherAddresses returns the cluster's addresses that the roster may lack, so that a caller whose
+// seeds are dead can tell that they were this cluster's (fastlane.ClusterChoice).
+func (fe *Frontend) otherAddresses() []string {
+	return slices.Concat(fe.config.Peers, fe.config.Seeds, fe.roster.published.Load().departed)
 }
 
 // page returns an empty last page if the roster has shrunk since the page before.

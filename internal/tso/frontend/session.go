@@ -246,6 +246,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsLeaderClock {
 			s.Features |= fastlane.FeatureLeaderClock
 		}
+		if s.WantsAddresses {
+			s.Addresses = fe.otherAddresses()
+		}
 		if s.WantsZones {
 			s.Features |= fastlane.FeatureZones
 		}

@@ -11,7 +11,7 @@ func TestAHastyChoiceOfAClusterIsCaught(t *testing.T) {
 		mutant.Caught(t, clientModule+"/fastlane", run, says,
 			mutant.Edit{File: "client/fastlane/cluster.go", Old: old, New: edited})
 	}
-	caught("TestTheChoiceDepends", "chose cluster",
-		"unheard := c.unheard()", "var unheard []string")
-	caught("TestAVoterThatLeaves", "before the seeds", "if ctx.Err() == nil {", "if true {")
+	caught("TestTheChoiceDepends", "chose cluster", "if slices.Contains(named, addr) {",
+		"if slices.Contains(named, addr) || true {")
+	caught("TestTheChoiceDepends", "chose cluster", "2*own > len", "2*own >= len")
 }

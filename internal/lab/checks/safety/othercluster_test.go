@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -130,7 +129,6 @@ func TestRouterDoesNotStickToAnotherCluster(t *testing.T) { retireASeed(t, true,
 func TestRouterOutlivesASeedThatStaysEmpty(t *testing.T) { retireASeed(t, false, false) }
 
 func TestAGatewayWhoseClusterIsDownTakesNoOther(t *testing.T) {
-	knownbug.Expect(t, "lone-address-picks-other-cluster", "took the other cluster")
 	own := labtest.Start(t, cluster.Config{Members: 3})
 	other := labtest.Start(t, cluster.Config{Members: 1})
 	seeds := append(other.Addrs(), own.Addrs()...)
@@ -143,6 +141,34 @@ func TestAGatewayWhoseClusterIsDownTakesNoOther(t *testing.T) {
 		gateway.Close()
 		t.Error("a gateway took the other cluster, which has one of its four addresses")
 	}
+}
+
+// One address of two answers, so the cluster must speak for a removed member or a dead relay.
+func TestAGatewayStartsWhereMostAddressesAreItsClustersFormerOnes(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 3, Stores: 1, Relays: 2})
+	retired := aFollower(t, s.Cluster)
+	retired.Kill()
+	s.mustRun("member", "remove", retired.Name, "--yes")
+	s.Members = cluster.Except(s.Members, retired)
+	time.Sleep(3 * time.Second) // The relays are in every roster by then.
+	s.Relays[0].Kill()
+	time.Sleep(3 * time.Second) // And this one is in none.
+	ctx := labtest.Context(t)
+	for _, alive := range []*cluster.Node{s.Members[0], s.Relays[1]} {
+		for _, dead := range []*cluster.Node{retired, s.Relays[0]} {
+			seeds := []string{dead.Addr, alive.Addr}
+			gateway, err := client.Dial(ctx, seeds)
+			s.must(err)
+			gateway.Close()
+			router, err := client.NewRouter(seeds)
+			s.must(err)
+			_, err = router.Locate(ctx, []byte("k"))
+			router.Close()
+			s.must(err)
+		}
+	}
+	_, err := labtest.Run(t, "pause", "--addr", retired.Addr+","+s.Members[0].Addr)
+	s.must(err)
 }
 
 // The addresses name two clusters, and the other one answers first. One of the three members is
