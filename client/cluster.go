@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -28,14 +27,6 @@ func (r *Router) surveySeed(ctx context.Context, addr string) {
 	}
 }
 
-// dialFrontend connects as the Router's requests do.
-func (r *Router) dialFrontend(ctx context.Context, addr string) (net.Conn, error) {
-	if r.guard != nil {
-		return r.http.Transport.(*http.Transport).DialTLSContext(ctx, "tcp", addr)
-	}
-	return dialTCP(ctx, addr)
-}
-
 // checkCluster returns an error if an answer is from another cluster than the Router's own. It may
 // have to wait for the seeds' choice.
 func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Response) error {
@@ -51,8 +42,7 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 		// Without a choice, the list is from a seed of an earlier build, which may never vote.
 		r.cluster.Adopt(cluster)
 	}
-	ask := fastlane.AskAddressesBy(r.dialFrontend)
-	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), ask)
+	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), r.askAddresses)
 	if err == nil {
 		err = r.cluster.Check(cluster)
 	}

@@ -123,6 +123,7 @@ func TestARouterThatHasNeverReachedAMemberHearsOfANewRelay(t *testing.T) {
 			})
 			r.seeds = r.seeds[:2]
 			r.cluster = fastlane.NewClusterChoice(r.seeds)
+			r.askAddresses = func(context.Context, string, uint64) []string { return r.seeds }
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 			defer cancel()
 			for _, seed := range r.seeds {

@@ -5,41 +5,44 @@ but a cluster with a minority of the votes was taken as soon as the other seeds 
 reported failures, and any would do: [a bounce](bugs/rejected-udp-picks-other-cluster.md), [a name's wrong address](bugs/second-address-picks-other-cluster.md),
 or a try from before the seed was up. And [the second](bugs/dropped-udp-picks-other-cluster.md) could pass before TCP was tried.
 
-Now callers report no failures. If a second passes without a majority, the choice itself asks each silent seed over TCP, and gives
-it two seconds. That connection waits for no ticket, backoff or spread. A voter that gives up meanwhile decides nothing.
+Now failures and silence count for nothing. A cluster is chosen if most of the addresses answer with its ID. After a second without
+that, an uncontested cluster is asked which addresses are its own, and silent seeds among them count for it. Names are compared
+after resolving them.
 
 ## The options
 
 | option | what it leaves or costs |
 |---|---|
 | Report a failure only once TCP has failed too | The second still passes on a far path. Under TLS, a link that lacks a ticket never connects. |
-| Count the second from each link's first connection | A link's spread and backoff then decide the wait. A failure may be older than the first vote. Each of four callers needs the logic. |
-| Always demand most of the addresses | It is the only rule that is never wrong. But a gateway that reaches one member could not start, which breaks P8. |
-| The same, but count the addresses that the answering cluster lists as its own | It keeps P8 where addresses are not translated. But after `meridian recover` the survivor lists only itself. No gateway, relay, new node or command could then start with its usual addresses, `member add` included. Nor could one with two balancers, of which one is dead. |
-| **Ask the silent seeds** | See below. |
+| Ask the silent seeds anew over TCP, and give them 2 s | It was built first, and mended the three bugs. But a deadline still decided: [a gateway whose cluster was down](bugs/lone-address-picks-other-cluster.md) took the stranger. |
+| Always demand answers from most addresses | A gateway that reaches one member could not start, which breaks P8. |
+| Also count the present members and relays | After `meridian recover` the survivor lists only itself, so no gateway or command could start with its usual addresses. Nor could one with two relays, of which one is dead. |
+| **Also count the former ones** | See below. |
 
-The third and fourth were only argued.
-
-## What remains
-
-A process [takes another cluster](bugs/lone-address-picks-other-cluster.md) if that answers at one of its addresses, and its own answers at none for 3 s, or refuses at all
-of them after 1 s. What it then sees is just what it would see of its own cluster after a recovery, so no rule in the client can
-tell them apart. That needs the cluster's ID in the process's settings, or a cluster that remembers its former addresses. Separate
-certificate authorities rule it out today.
+We guessed at first that a recovered cluster cannot be told from a stranger without a new format. But a member's `--peers` outlasts a
+recovery, and a frontend can remember who has left its roster. It names those, and a relay its `--addr`, in the Welcome of a caller
+that asks. Every kind of caller asks in that one way. A server of 0.3.0 names only its roster.
 
 ## The cost
 
-| half or more of the addresses | a start took | and takes |
-|---|---|---|
-| answer | no longer than they do | the same |
-| refuse connections | no longer than the first answer | 1 s |
-| are silent | 1 s | 3 s |
+A process no longer starts if half or more of its addresses are silent and not named. Its error says so. That is the case for:
 
-The times are simulated. Each `meridian` command is such a start. A process that has no majority after a second makes one more
-connection to each silent seed. Nothing changes on the path of a timestamp.
+- balancers and translated addresses, such as two balancers of which one is dead;
+- addresses that never were the cluster's;
+- a retired member or a dead relay that is in neither `--peers` nor `--addr`, once the answering server has restarted;
+- any former address, if the server runs 0.3.0 or the caller is an observer, which may not use the fast lane.
+
+Where they are named, a start takes a second and one more connection. It took no time if they refused connections. Each `meridian`
+command is such a start. A node or keeper with a cluster on its disk needs no vote. A gateway with a state directory still does,
+since that directory may be old or copied. Nothing changes on the path of a timestamp.
+
+## What remains
+
+A cluster is believed about its addresses. If another cluster once had most of a gateway's addresses, still names them, and alone
+answers, it is taken. Package nodekit's own first join still takes the only cluster that answers.
 
 ## The judge
 
 `TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds` runs real links in simulated time. It draws up to six seeds, of two clusters or of
-none, which come up late, answer slowly, or have links that fail or wait without connecting. The choice must follow from who
-is there. The old code fails it at once.
+none, which come up late, answer slowly, or have links that fail or wait without connecting. A cluster may be chosen only if it
+has most of them, and must be if enough are heard. The old code failed its first form at once.

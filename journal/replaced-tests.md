@@ -1908,7 +1908,8 @@ A model that did not write the change read it, and agrees. It adds that a backup
 
 | was | is | why |
 |---|---|---|
-| Two cases of `TestTheSeedsChooseTheCluster`: failed seeds cost no time, and silent ones a second | They cost 1 s and 3 s | The first demanded [the bug](bugs/rejected-udp-picks-other-cluster.md). Both still demand the choice at an exact time, and the other cases are unchanged. |
+| A case of `TestTheSeedsChooseTheCluster`: failed seeds cost no time | They cost a second, and count only if the cluster names them | It demanded [the bug](bugs/rejected-udp-picks-other-cluster.md). It still demands the choice at an exact time. |
+| In `TestARouterThatHasNeverReachedAMemberHearsOfANewRelay` and `TestWithoutALeaderAMemberOfTheGroupIsPreferred`, one mock of two answered, and named no other address | The mock names the other, as a real server does | They relied on [the bug](bugs/lone-address-picks-other-cluster.md). What they demand is unchanged. |
 | `TestADroppedHoldEnds` | `TestAHoldOutlastsItsLastReference`, and `TestTheHoldOfADroppedTransactionEnds` | It demanded [the bug](bugs/dropped-hold-ends.md). The second demands the same as it did, of a transaction. |
 
 ## Vetting after a restore, and second foundings

@@ -9,7 +9,7 @@ UDP. The gateway took another cluster, which was nearby at the fourth.
 
 **Cause.** The seeds had one second from the first answer. A link spends 0.7 s of that on Opens before it connects.
 
-**Fix.** A caller's failures no longer count. The choice asks the silent seeds itself, over TCP.
+**Fix.** Failures and silence no longer count. A cluster must answer at most of the addresses, or name them as its own.
 [Choosing a cluster](../choosing-a-cluster.md) has the options, the cost, and what remains.
 
 **Test.** `TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds` in `client/fastlane`. On real processes, none of 10 gateways now takes the

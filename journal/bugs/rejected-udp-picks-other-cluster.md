@@ -10,7 +10,7 @@ another cluster at the fourth. It took that one's timestamps within a few ms, an
 **Cause.** A bounced Open made the link report its seed as failed, before it had tried TCP. With three seeds failed, the
 fourth's vote was uncontested.
 
-**Fix.** A caller's failures no longer count. The choice asks the silent seeds itself, over TCP.
+**Fix.** Failures and silence no longer count. A cluster must answer at most of the addresses, or name them as its own.
 [Choosing a cluster](../choosing-a-cluster.md) has the options, the cost, and what remains.
 
 **Test.** `TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds` in `client/fastlane`. On real processes, none of 10 gateways now takes the

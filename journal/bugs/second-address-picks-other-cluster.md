@@ -9,7 +9,7 @@ also had an IPv6 address, at which nothing listened. 10 of 10 gateways took the 
 
 **Cause.** The first Open went to that address, and its bounce counted as the failure of the seed.
 
-**Fix.** A caller's failures no longer count. The choice asks the silent seeds itself, over TCP.
+**Fix.** Failures and silence no longer count. A cluster must answer at most of the addresses, or name them as its own.
 [Choosing a cluster](../choosing-a-cluster.md) has the options, the cost, and what remains.
 
 **Test.** `TestTheChoiceDependsOnlyOnWhoIsAtTheSeeds` in `client/fastlane`. On real processes, none of 10 gateways now takes the

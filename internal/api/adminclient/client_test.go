@@ -116,20 +116,23 @@ func TestARefusalAfterATryThatMayHaveBegunIsNoRefusal(t *testing.T) {
 // The stranger answers first. On a busy machine the survivor may miss leaderGrace, so it need be
 // chosen only in most tries.
 func TestWithoutALeaderAMemberOfTheGroupIsPreferred(t *testing.T) {
-	serve := func(cluster uint64, delay time.Duration) string {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serve := func(cluster uint64, delay time.Duration, others ...leadership.MemberStatus) string {
+		server := httptest.NewUnstartedServer(nil)
+		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(delay)
 			var status member.Status
 			status.Addr = r.Host
 			status.Cluster = cluster
-			status.Members = []leadership.MemberStatus{{Addr: r.Host}}
+			status.Members = append([]leadership.MemberStatus{{Addr: r.Host}}, others...)
 			httpjson.WriteJSON(w, http.StatusOK, status)
-		}))
+		})
+		server.Config.ReadHeaderTimeout = 300 * time.Millisecond // It has no fast lane.
+		server.Start()
 		t.Cleanup(server.Close)
 		return server.Listener.Addr().String()
 	}
 	stranger := serve(0, 0)
-	survivor := serve(7, 50*time.Millisecond)
+	survivor := serve(7, 50*time.Millisecond, leadership.MemberStatus{Addr: stranger})
 	const tries = 15
 	chosen := 0
 	for range tries {
