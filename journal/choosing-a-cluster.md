@@ -39,7 +39,10 @@ since that directory may be old or copied. Nothing changes on the path of a time
 ## What remains
 
 A cluster is believed about its addresses. If another cluster once had most of a gateway's addresses, still names them, and alone
-answers, it is taken. Package nodekit's own first join still takes the only cluster that answers.
+answers, it is taken.
+
+Package nodekit has a shorter form of the rule for a node's first join, since it cannot import the client. It counts only the
+present members, as they are spelled.
 
 ## The judge
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"regexp"
 	"slices"
@@ -163,17 +162,13 @@ func onlyMembers(given *tls.Config) *tls.Config {
 // the first answer would leave that to a race.
 func (c Config) awaitCluster(ctx context.Context) (uint64, error) {
 	for tries := 0; ; tries++ {
-		found, failure := c.askForClusters(ctx)
-		switch clusters := slices.Collect(maps.Keys(found)); len(clusters) {
-		case 0:
-			if tries%60 == 0 {
-				slog.Warn("waiting for the coordinator", "why", failure)
-			}
-		case 1:
-			return clusters[0], nil
-		default:
-			return 0, fmt.Errorf("%s and %s are of different clusters: take the other cluster's "+
-				"out of Config.Coordinators", found[clusters[0]], found[clusters[1]])
+		answers, failure := c.askForClusters(ctx)
+		cluster, err := chooseCluster(c.Coordinators, answers)
+		if cluster != 0 || err != nil {
+			return cluster, err
+		}
+		if tries%60 == 0 {
+			slog.Warn("waiting for the coordinator, at most of its addresses", "why", failure)
 		}
 		select {
 		case <-time.After(coord.MaxRetryPause):
@@ -183,33 +178,59 @@ func (c Config) awaitCluster(ctx context.Context) (uint64, error) {
 	}
 }
 
-// askForClusters returns an address for each cluster that answers, and why the others did not.
-func (c Config) askForClusters(ctx context.Context) (found map[uint64]string, failure error) {
-	clusters := make([]uint64, len(c.Coordinators))
+// chooseCluster takes the answer from each address, which is nil if none has named a cluster. It
+// returns zero until a cluster has answered at most addresses, or lists the rest of those as its
+// members'. While the node's own cluster is down, another may be the only one to answer.
+func chooseCluster(addrs []string, answers []*pdpb.GetMembersResponse) (uint64, error) {
+	var cluster uint64
+	var foundAt string
+	isOwn := map[string]bool{}
+	for i, answer := range answers {
+		if answer == nil {
+			continue
+		}
+		if cluster != 0 && answer.Header.ClusterId != cluster {
+			return 0, fmt.Errorf("%s and %s are of different clusters: take the other cluster's "+
+				"out of Config.Coordinators", foundAt, addrs[i])
+		}
+		cluster = answer.Header.ClusterId
+		foundAt = addrs[i]
+		isOwn[addrs[i]] = true
+		for _, member := range answer.Members {
+			for _, url := range member.ClientUrls {
+				_, addr, _ := strings.Cut(url, "://")
+				isOwn[addr] = true
+			}
+		}
+	}
+	own := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !isOwn[addr] })
+	if 2*len(own) <= len(addrs) {
+		return 0, nil
+	}
+	return cluster, nil
+}
+
+// askForClusters returns the answer from each address, and why some have named no cluster.
+func (c Config) askForClusters(ctx context.Context) ([]*pdpb.GetMembersResponse, error) {
+	answers := make([]*pdpb.GetMembersResponse, len(c.Coordinators))
 	failures := make([]error, len(c.Coordinators))
 	var asking sync.WaitGroup
 	for i, addr := range c.Coordinators {
-		asking.Go(func() { clusters[i], failures[i] = c.askForCluster(ctx, addr) })
+		asking.Go(func() { answers[i], failures[i] = c.askForCluster(ctx, addr) })
 	}
 	asking.Wait()
-	found = map[uint64]string{}
-	for i, cluster := range clusters {
-		if cluster != 0 {
-			found[cluster] = c.Coordinators[i]
-		}
-	}
-	return found, errors.Join(failures...)
+	return answers, errors.Join(failures...)
 }
 
-func (c Config) askForCluster(ctx context.Context, addr string) (uint64, error) {
+func (c Config) askForCluster(ctx context.Context, addr string) (*pdpb.GetMembersResponse, error) {
 	conn, err := c.dial(addr)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer conn.Close()
 	answer, err := coord.Call(ctx, pdpb.NewPDClient(conn).GetMembers, new(pdpb.GetMembersRequest))
-	if cluster := answer.GetHeader().GetClusterId(); cluster != 0 {
-		return cluster, nil
+	if answer.GetHeader().GetClusterId() != 0 {
+		return answer, nil
 	}
-	return 0, errors.Join(fmt.Errorf("%s names no cluster", addr), err)
+	return nil, errors.Join(fmt.Errorf("%s names no cluster", addr), err)
 }
