@@ -268,9 +268,10 @@ func (c *Client) noteFailure(addr string, failure error) {
 		failure = fmt.Errorf("%w: %w", failure, revoked.ErrOwnCertificate)
 	}
 	// A disagreement about TLS says more than that another address is down, so it is kept.
-	// So is the lack of a second word.
+	// So is the lack of a second word, or of most addresses.
 	kept := c.links.lastFailure
-	if !isMismatch(kept) && (isMismatch(failure) || !errors.Is(kept, revoked.ErrNoSecond)) {
+	isLack := errors.Is(kept, revoked.ErrNoSecond) || errors.Is(kept, fastlane.ErrTooFewSeeds)
+	if !isMismatch(kept) && (isMismatch(failure) || !isLack) {
 		c.links.lastFailure = fmt.Errorf("%s: %w", addr, failure)
 	}
 	if err := c.mismatches.note(addr, failure); err != nil && len(c.misconfigured) == 0 {

@@ -28,7 +28,7 @@ that asks. Every kind of caller asks in that one way. A server of 0.3.0 names on
 A process no longer starts if half or more of its addresses are silent and not named. Its error says so. That is the case for:
 
 - balancers and translated addresses, such as two balancers of which one is dead;
-- addresses that never were the cluster's;
+- addresses that never were the cluster's, such as that of a thief's relay which is in no roster;
 - a retired member or a dead relay that is in neither `--peers` nor `--addr`, once the answering server has restarted;
 - any former address, if the server runs 0.3.0 or the caller is an observer, which may not use the fast lane.
 
@@ -39,7 +39,8 @@ since that directory may be old or copied. Nothing changes on the path of a time
 ## What remains
 
 A cluster is believed about its addresses. If another cluster once had most of a gateway's addresses, still names them, and alone
-answers, it is taken.
+answers, it is taken. And under TLS a relay's vote still yields to a member's, so that a stolen relay cannot make a tie. A gateway that
+is given only one relay of its own and another cluster's member, of the same authority, therefore takes that one.
 
 Package nodekit has a shorter form of the rule for a node's first join, since it cannot import the client. It counts only the
 present members, as they are spelled.

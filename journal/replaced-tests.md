@@ -1910,6 +1910,8 @@ A model that did not write the change read it, and agrees. It adds that a backup
 |---|---|---|
 | A case of `TestTheSeedsChooseTheCluster`: failed seeds cost no time | They cost a second, and count only if the cluster names them | It demanded [the bug](bugs/rejected-udp-picks-other-cluster.md). It still demands the choice at an exact time. |
 | In `TestARouterThatHasNeverReachedAMemberHearsOfANewRelay` and `TestWithoutALeaderAMemberOfTheGroupIsPreferred`, one mock of two answered, and named no other address | The mock names the other, as a real server does | They relied on [the bug](bugs/lone-address-picks-other-cluster.md). What they demand is unchanged. |
+| `onlyOneAnswers`, in the tests of the second word, gave two addresses that were never the cluster's | They are those of two relays that have died | It relied on the same bug. Still only one of three addresses answers. |
+| `TestARouterGetsPastARelayThatLies` gave the liar and one member | It gives a second member too | The liar is in no roster, so the cluster had only half of the addresses. The liar is still asked first. |
 | `TestADroppedHoldEnds` | `TestAHoldOutlastsItsLastReference`, and `TestTheHoldOfADroppedTransactionEnds` | It demanded [the bug](bugs/dropped-hold-ends.md). The second demands the same as it did, of a transaction. |
 
 ## Vetting after a restore, and second foundings

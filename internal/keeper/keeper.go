@@ -77,7 +77,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.client = coord.New(coord.Config{
 		Seeds: s.Coordinators, Now: s.Machine.Now,
-		Choice: fastlane.NewClusterChoice(s.Coordinators),
+		Choice:       fastlane.NewClusterChoice(s.Coordinators),
+		AskAddresses: fastlane.AskAddressesBy(dialer.Dial),
 		Dial: func(addr string) (*grpc.ClientConn, error) {
 			return dialer.GRPC(addr, port.PromptRedial())
 		},

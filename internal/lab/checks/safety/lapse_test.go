@@ -67,7 +67,7 @@ func leaveWithARevokedMember(t *testing.T) (check func()) {
 	relay := c.Relays[0]
 	received := askAsStockClient(t, r, relay)
 	gateway := dialOnly(t, c, c.Addrs())
-	behindRelay := dialOnly(t, c, onlyOneAnswers(relay.Addr))
+	behindRelay := dialOnly(t, c, onlyOneAnswers(t, c, relay.Addr))
 	router := newHonestRouter(t, c, c.Addrs())
 	time.Sleep(revoked.LongPollTime) // The Router has heard the members by then.
 	for _, n := range c.Members {
@@ -123,8 +123,8 @@ func leaveWithOneHonestMember(t *testing.T) (check func()) {
 		}
 	})
 	gateways := []*client.Client{
-		dialOnly(t, c, onlyOneAnswers(c.Members[0].Addr), observer),
-		dialOnly(t, c, onlyOneAnswers(c.Relays[0].Addr), observer),
+		dialOnly(t, c, onlyOneAnswers(t, c, c.Members[0].Addr), observer),
+		dialOnly(t, c, onlyOneAnswers(t, c, c.Relays[0].Addr), observer),
 	}
 	c.Members[2].Kill()
 	return func() {

@@ -137,9 +137,13 @@ func TestAGatewayWhoseClusterIsDownTakesNoOther(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if gateway, err := client.Dial(ctx, seeds); err == nil {
+	gateway, err := client.Dial(ctx, seeds)
+	if err == nil {
 		gateway.Close()
-		t.Error("a gateway took the other cluster, which has one of its four addresses")
+		t.Fatal("a gateway took the other cluster, which has one of its four addresses")
+	}
+	if !strings.Contains(err.Error(), "list only addresses that answer") {
+		t.Errorf("the error names no remedy: %v", err)
 	}
 }
 

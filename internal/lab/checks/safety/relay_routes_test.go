@@ -32,7 +32,7 @@ func TestARouterGetsPastARelayThatLies(t *testing.T) {
 			go port.NewHTTPServer(lie).Serve(thief.HTTP())
 			go thief.Serve()
 			config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
-			seeds := []string{thief.Addr().String(), c.Members[0].Addr}
+			seeds := []string{thief.Addr().String(), c.Members[0].Addr, c.Members[1].Addr}
 			router, err := client.NewRouter(seeds, client.WithTLS(config))
 			labtest.Must(t, err)
 			defer router.Close()

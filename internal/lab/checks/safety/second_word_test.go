@@ -3,6 +3,7 @@ package safety
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -22,8 +24,27 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// onlyOneAnswers returns three addresses, of which only the first has a process.
-func onlyOneAnswers(addr string) []string { return []string{addr, "127.0.0.1:1", "127.0.0.1:2"} }
+// onlyOneAnswers returns three addresses, of which only the first has a process. The others were
+// relays', which that process has heard of.
+func onlyOneAnswers(t *testing.T, c *cluster.Cluster, addr string) []string {
+	addrs := []string{addr}
+	id := guestHeader(t, c).ClusterId
+	ask := fastlane.AskAddressesBy(c.Dialer().Dial)
+	for range 2 {
+		relay, err := c.Add(cluster.Relay)
+		labtest.Must(t, err)
+		labtest.Must(t, relay.Start())
+		labtest.Await(t, func() error {
+			if !slices.Contains(ask(labtest.Context(t), addr, id), relay.Addr) {
+				return errors.New("the new relay is not listed yet")
+			}
+			return nil
+		})
+		relay.Kill()
+		addrs = append(addrs, relay.Addr)
+	}
+	return addrs
+}
 
 func expectService(t *testing.T, c *cluster.Cluster, addrs []string) {
 	t.Helper()
@@ -41,8 +62,8 @@ func TestAGatewayOrRelayStartsWithOneHonestMember(t *testing.T) {
 	awaitNodesInLog(t, c, survivor)
 	(&storage{Cluster: c, t: t}).awaitKeepers(1) // Without a roll, recover trusts no admin.
 	c.Stores[0].Kill()
-	expectService(t, c, onlyOneAnswers(survivor.Addr))
-	expectService(t, c, onlyOneAnswers(relay.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, survivor.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, relay.Addr))
 
 	labtest.Must(t, c.Stores[0].Start())
 	for _, n := range []*cluster.Node{c.Members[1], c.Members[2], relay} {
@@ -64,12 +85,12 @@ func TestAMemberIsEndorsedUnderItsNewCertificate(t *testing.T) {
 	dir := t.TempDir()
 	c := labtest.Start(t, cluster.Config{TLS: true, Dir: dir})
 	n := c.Members[0]
-	expectService(t, c, onlyOneAnswers(n.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, n.Addr))
 	authority, err := trust.OpenAuthority(filepath.Join(dir, "authority"))
 	labtest.Must(t, err)
 	holder := trust.Caller{Role: trust.Member, Name: n.Name}
 	labtest.Must(t, authority.Issue(n.Flag("--certs"), holder, []string{"127.0.0.1"}, time.Hour))
-	expectService(t, c, onlyOneAnswers(n.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, n.Addr))
 }
 
 // The other members' polls, and the member's own calls, stay on connections with the former name.
@@ -78,12 +99,12 @@ func TestAMemberIsEndorsedUnderANewName(t *testing.T) {
 	dir := t.TempDir()
 	c := labtest.Start(t, cluster.Config{TLS: true, Dir: dir})
 	n := c.Members[0]
-	expectService(t, c, onlyOneAnswers(n.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, n.Addr))
 	authority, err := trust.OpenAuthority(filepath.Join(dir, "authority"))
 	labtest.Must(t, err)
 	holder := trust.Caller{Role: trust.Member, Name: "renamed"}
 	labtest.Must(t, authority.Issue(n.Flag("--certs"), holder, []string{"127.0.0.1"}, time.Hour))
-	expectService(t, c, onlyOneAnswers(n.Addr))
+	expectService(t, c, onlyOneAnswers(t, c, n.Addr))
 }
 
 // A relay keeps no list across a start, and stock clients believe whatever it has been told.
