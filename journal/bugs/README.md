@@ -91,9 +91,10 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [short-peers-again](short-peers-again.md): a founder with its old disk and its old `--peers` leads a second group.
 - [stale-majority-recovers-itself](stale-majority-recovers-itself.md): two members that knew their disks to be stale recovered by themselves, and lost a hold.
 - [two-old-while-growing](two-old-while-growing.md): two old disks of five lose commits while only three members vote.
-- [clock-sequences](clock-sequences.md): old disks repeated timestamps although most clocks were right.
 - [lead-hides-put-back-member](lead-hides-put-back-member.md): in a group that was ahead, no member kept the time.
 - [moved-in-lead-forgotten](moved-in-lead-forgotten.md): one fast clock deleted the record of the group's lead.
+- [once-fast-clocks-send-time-back](once-fast-clocks-send-time-back.md): old disks repeated timestamps long after the clocks were set right.
+- [right-keepers-do-not-count](right-keepers-do-not-count.md): old disks repeated timestamps although every keeper's clock was right.
 
 ## `recover` and `restore`
 
@@ -210,6 +211,9 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [second-init-sends-time-back](second-init-sends-time-back.md): `init` in place of `restore` gave timestamps again.
 - [unsplit-range-moves-in-unvetted](unsplit-range-moves-in-unvetted.md): a database with later data moved in unnoticed.
 - [rollback-to-0-1-1-ends-held-deletions](rollback-to-0-1-1-ends-held-deletions.md): a rollback to 0.1.1 deletes replicas that a restore had promised to keep.
+- [full-keeper-strands-recovery](full-keeper-strands-recovery.md): a keeper that cannot write makes a recovery end the old group, and never begin the new.
+- [recover-counts-member-twice](recover-counts-member-twice.md): `recover` counts a member and its clock once for each spelling of its address.
+- [recovery-takes-mistyped-nodes](recovery-takes-mistyped-nodes.md): a mistyped `--ignore-store` or `--stores` passes without a word.
 
 ## `range recover`
 
@@ -390,6 +394,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [probes-keep-gateway-collapsed](probes-keep-gateway-collapsed.md): after an outage of 30 s, a gateway at 40% of its capacity never recovers while its load lasts.
 - [python-child-keeps-parents-hold](python-child-keeps-parents-hold.md): under gevent, a forked child kept a released hold, which stopped all collection.
 - [uwsgi-idle-worker-keeps-hold](uwsgi-idle-worker-keeps-hold.md): an idle uWSGI worker kept a hold that it had released.
+- [child-keeps-dead-parents-hold](child-keeps-dead-parents-hold.md): a dead gateway's hold lasted as long as its forked child.
+- [idle-hold-stays-at-cut-relays](idle-hold-stays-at-cut-relays.md): an idle gateway's hold stayed at relays that were cut from the members.
 
 ## Raw keys and `DeleteRange`
 
@@ -567,6 +573,9 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [unrouted-range-blocks-agents-lookups](unrouted-range-blocks-agents-lookups.md): one range without a route holds up the agent's lookups of healthy ones.
 - [useless-sessions-block-tcp](useless-sessions-block-tcp.md): where UDP passes an Open and little more, the client never falls back on TCP.
 - [uwsgi-workers-repeat-timestamps](uwsgi-workers-repeat-timestamps.md): under uWSGI, the Python client gave one timestamp twice.
+- [agent-scans-starve-amid-splits](agent-scans-starve-amid-splits.md): long scans at the agent never ended while their span split.
+- [gevent-pool-thread-strands-client](gevent-pool-thread-strands-client.md): under gevent, a call from the pool of real threads after the agent's restart stranded the client.
+- [rust-child-hangs-after-fork](rust-child-hangs-after-fork.md): a forked child of a busy Rust gateway hung in its first call.
 
 ## PD's and TiKV's clients
 
@@ -640,6 +649,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [thief-names-cluster](thief-names-cluster.md): a revoked member led a new gateway into another cluster.
 - [admin-revoked-by-file-recovers](admin-revoked-by-file-recovers.md): an admin that was revoked by its file could run `recover`.
 - [long-spiffe-name-cannot-be-revoked](long-spiffe-name-cannot-be-revoked.md): a name of over 64 bytes was served, and could not be revoked by its file or name.
+- [long-name-revocation-falsely-confirmed](long-name-revocation-falsely-confirmed.md): members of 0.3.0 confirmed the revocation of a long name, and did not obey it.
 
 ## Stolen certificates and hostile requests
 
@@ -688,6 +698,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [observer-uses-up-descriptors](observer-uses-up-descriptors.md): reads of the overview used up every member's files.
 - [stolen-state-poses-as-members](stolen-state-poses-as-members.md): a gateway's key and state directory gave wrong timestamps.
 - [unread-scrapes-blind-monitoring](unread-scrapes-blind-monitoring.md): six idle connections made every scrape fail.
+- [pd-port-ignores-sockets-directory](pd-port-ignores-sockets-directory.md): the agent's PD port served a user whom the socket's directory shut out.
 
 ## What operators are told
 
@@ -772,3 +783,4 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [status-understates-overload](status-understates-overload.md): `status` never reports over 64 ms of overload.
 - [status-uses-forgotten-connections](status-uses-forgotten-connections.md): after a firewall forgets the members' connections, `status` calls them silent.
 - [utf16-keys-are-split-at](utf16-keys-are-split-at.md): `range spread --keys` takes a file in UTF-16, and splits at garbage.
+- [pause-and-finalize-confirmed-unsaved](pause-and-finalize-confirmed-unsaved.md): `pause` and `upgrade finalize` succeed before they are saved.

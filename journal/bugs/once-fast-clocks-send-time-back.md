@@ -1,6 +1,6 @@
 # once-fast-clocks-send-time-back: old disks repeated timestamps long after the clocks were set right
 
-**Status:** fixed, as far as [any evidence shows the time](../the-clocks-lead.md#what-cannot-be-mended).
+**Status:** fixed. That holds only as far as [any evidence shows the time](../the-clocks-lead.md#what-cannot-be-mended).
 
 **Found by** an independent check of the core at 917675b2, by a model.
 

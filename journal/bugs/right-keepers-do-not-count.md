@@ -1,6 +1,6 @@
 # right-keepers-do-not-count: old disks repeated timestamps although every keeper's clock was right
 
-**Status:** fixed, unless every member's clock is slow by over a minute, and by less than the disks' age. [That looks like keepers that lie](../the-clocks-lead.md#right-keepers-slow-members).
+**Status:** fixed. That does not hold if every member's clock is slow by over a minute, and by less than the disks' age. [That looks like keepers that lie](../the-clocks-lead.md#right-keepers-slow-members).
 
 **Found by** an independent check of the core at 917675b2, by a model.
 
