@@ -266,6 +266,6 @@ func TestEachMissingRuleForResumingIsCaught(t *testing.T) {
 		{"old disks vouch for a roll", inRecovery, "TestKeepersWhoseDisks", "two old disks",
 			surveyGo, "if !kept.HasOldDisk {", "if true {"},
 		{"a keeper has no marker", inKeeper, "TestAKeeperOnAnOldDisk", "that it forgot",
-			"internal/rollkeeper/marker.go", "json.Unmarshal(data, &opened.holding)", "data"},
+			"internal/rollkeeper/marker.go", "json.Unmarshal(data, &last)", "data"},
 	})
 }
