@@ -1948,3 +1948,10 @@ was [the bug](bugs/restore-lowers-safe-point.md). It now demands that the raise 
 ## The changelog's first heading
 
 `TestTheChangelogBeginsWithThisRelease` now passes over one section named Unreleased. The first heading after it must still be the programs' release.
+
+## A storage node may leave a large request waiting
+
+The caller in `TestOneGatewayConnectionFillsAMembersMemory` and `TestAMalformedHeaderDoesNotSwitchOffTheLimitsOnMemory` waited until the server let
+each request in, or closed the connection. A storage node now [holds such a request back](one-budget.md) instead, so the caller waited for its deadline. At
+a storage node it now sends all that the first window allows after 50 ms, and goes on. It still sends the rest if the request is let in later. The
+numbers of requests and the limits are the same, and so is what members and relays get.
