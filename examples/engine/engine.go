@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -47,9 +48,11 @@ func openEngine(node *nodekit.Node, dir string) (*engine, error) {
 		node: node, dir: dir,
 		replicas: map[nodekit.RangeID]*replica{}, removed: map[nodekit.RangeID]uint64{},
 	}
-	paths, err := filepath.Glob(filepath.Join(dir, "*.range"))
-	for _, path := range paths {
-		err = errors.Join(err, e.load(path))
+	files, err := os.ReadDir(dir)
+	for _, each := range files {
+		if filepath.Ext(each.Name()) == ".range" {
+			err = errors.Join(err, e.load(filepath.Join(dir, each.Name())))
+		}
 	}
 	return e, err
 }
@@ -179,9 +182,9 @@ func (e *engine) commit(
 		e.mu.Unlock()
 		return errNotLed
 	}
-	r.waiting[c.ID] = func() {
+	r.waiting[c.ID] = func(isApplied bool) {
 		status := r.raft.BasicStatus()
-		if status.RaftState != raft.StateLeader || status.GetTerm() != of.Term ||
+		if !isApplied || status.RaftState != raft.StateLeader || status.GetTerm() != of.Term ||
 			r.Range.Epoch.Version != of.Epoch.Version {
 			done <- errNotLed
 			return

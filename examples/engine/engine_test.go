@@ -7,8 +7,12 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/keycodec"
@@ -138,6 +142,48 @@ func TestValuesOutlastEveryNodeThatFirstHadThem(t *testing.T) {
 	if fmt.Sprint(holding) != "[roll fences collection]" {
 		t.Errorf("status says that these promises hold: %v", holding)
 	}
+}
+
+func TestADirectorysNameIsNoPattern(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "disk[1]")
+	labtest.Must(t, os.Mkdir(dir, 0o700))
+	(&engine{dir: dir}).write(file{ID: 7, State: state{Range: nodekit.Range{ID: 3}}})
+	e, err := openEngine(nil, dir)
+	if err != nil || e.removed[3] != 7 {
+		t.Errorf("after a restart, the engine has forgotten its replica (%v)", err)
+	}
+}
+
+func TestAFormerLeaderAnswersItsCallers(t *testing.T) {
+	e, err := openEngine(new(nodekit.Node), t.TempDir())
+	labtest.Must(t, err)
+	of := nodekit.Range{ID: 3, Replicas: []nodekit.Replica{{ID: 1}, {ID: 2, Node: 2}}}
+	synctest.Test(t, func(t *testing.T) {
+		hear := func(kind pb.MessageType, term uint64) {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			m := &pb.Message{Type: &kind, From: new(uint64(2)), To: new(uint64(1)), Term: &term}
+			e.deliver(envelope{From: 2, Range: of.ID, Message: m})
+		}
+		e.mu.Lock()
+		e.found(of, state{}, true)
+		e.replicas[of.ID].advance()
+		e.mu.Unlock()
+		hear(pb.MsgPreVoteResp, 2)
+		hear(pb.MsgVoteResp, 2)
+		led := e.Led()[0]
+		answer := make(chan error, 1)
+		go func() { answer <- e.CheckLeader(t.Context(), led) }()
+		synctest.Wait()
+		if len(answer) > 0 {
+			t.Fatalf("without a majority, the check ends with %v", <-answer)
+		}
+		hear(pb.MsgHeartbeat, 3)
+		synctest.Wait()
+		if len(answer) == 0 || <-answer == nil {
+			t.Error("the check does not fail when another node leads")
+		}
+	})
 }
 
 // Keys that share their first 8 bytes sort differently from their positions.

@@ -82,7 +82,7 @@ type replica struct {
 	heard    map[uint64]time.Time
 	ledSince time.Time
 	askedAt  time.Time
-	waiting  map[uint64]func()
+	waiting  map[uint64]func(isApplied bool)
 	copying  map[uint64]context.CancelFunc
 }
 
@@ -132,7 +132,7 @@ func (e *engine) load(path string) error {
 func (e *engine) start(f file) *replica {
 	r := &replica{
 		state: f.State, MemoryStorage: raft.NewMemoryStorage(), e: e, id: f.ID,
-		heard: map[uint64]time.Time{}, waiting: map[uint64]func(){},
+		heard: map[uint64]time.Time{}, waiting: map[uint64]func(bool){},
 		copying: map[uint64]context.CancelFunc{},
 	}
 	must(r.ApplySnapshot(&pb.Snapshot{Metadata: r.metadata()}))
@@ -233,7 +233,7 @@ func (r *replica) advance() {
 		for _, id := range applied {
 			if then := r.waiting[id]; then != nil {
 				delete(r.waiting, id)
-				then()
+				then(true)
 			}
 		}
 		for _, message := range ready.Messages {
@@ -241,9 +241,20 @@ func (r *replica) advance() {
 		}
 		r.raft.Advance(ready)
 	}
+	if !r.leads() {
+		r.failWaiting()
+	}
 	if !r.has(r.id) {
 		r.remove()
 	}
+}
+
+// failWaiting answers the callers of a former leader, whose commands Raft may drop without a word.
+func (r *replica) failWaiting() {
+	for _, then := range r.waiting {
+		then(false)
+	}
+	clear(r.waiting)
 }
 
 // apply returns the ID of the entry's command.
@@ -329,6 +340,7 @@ func (r *replica) remove() {
 	r.e.write(file{ID: r.id, State: state{Range: r.Range}})
 	r.e.removed[r.Range.ID] = r.id
 	delete(r.e.replicas, r.Range.ID)
+	r.failWaiting()
 	for _, cancel := range r.copying {
 		cancel()
 	}
