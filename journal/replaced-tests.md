@@ -1955,3 +1955,8 @@ The caller in `TestOneGatewayConnectionFillsAMembersMemory` and `TestAMalformedH
 each request in, or closed the connection. A storage node now [holds such a request back](one-budget.md) instead, so the caller waited for its deadline. At
 a storage node it now sends all that the first window allows after 50 ms, and goes on. It still sends the rest if the request is let in later. The
 numbers of requests and the limits are the same, and so is what members and relays get.
+## Four marked scenes of `nodekit`
+
+`TestKitLockSearchHangs`, `TestKitCallsStuckCopyAdvancing`, `TestKitGrowingRangeNeverRepaired` and `TestKitLeaderNeverHandsOver` showed open
+bugs, and took up to two minutes each. They went with the fixes, after their scripts had passed unchanged. `nodekit/deadlines_test.go` tests
+the same in simulated time, with mutants. Nobody else has reviewed this yet.

@@ -4,16 +4,23 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
 	"github.com/ledgerline/meridian/nodekit/locksearch"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 	"github.com/ledgerline/meridian/nodekit/uplink"
 )
 
 // collect searches for old locks, and tells the engine what it may collect, until ctx ends.
-func (n *Node) collect(ctx context.Context, engine Engine, collector Collector) error {
+func (t *tracker) collect(
+	ctx context.Context,
+	collector Collector,
+	report func(context.Context, protocol.LockReport) (*pdpb.GetGCSafePointResponse, error),
+) error {
+	n := t.node
 	var collected uint64
 	self := locksearch.Node{
-		ID: uint64(n.id), Now: n.now, Report: n.client.ReportLocks,
+		ID: uint64(n.id), Now: n.now, Report: report,
 		Cleared: func(clearance protocol.Clearance, _ bool) {
 			if clearance.Cleared > collected {
 				collected = clearance.Cleared
@@ -27,8 +34,8 @@ func (n *Node) collect(ctx context.Context, engine Engine, collector Collector) 
 		err := search.Ask(ctx, self)
 		if err == nil && search.Wanted != 0 {
 			var led []locksearch.Range[bool]
-			for _, r := range engine.Led() {
-				led = append(led, searchable(r, collector, &search))
+			for _, r := range t.engine.Led() {
+				led = append(led, searchable(r, timedCollector{collector, t}, &search))
 			}
 			err = search.Pass(ctx, self, led)
 		}

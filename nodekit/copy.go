@@ -3,6 +3,7 @@ package nodekit
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +15,14 @@ import (
 	"github.com/ledgerline/meridian/nodekit/reporter"
 )
 
-// burstBytes is the most that a copy may get ahead of its rate.
-const burstBytes = 256 << 10
+const (
+	// burstBytes is the most that a copy may get ahead of its rate.
+	burstBytes = 256 << 10
+	// The planner waits for as long as a copy is listed as advancing. It is listed for
+	// advancesFor after its last bytes, which is 5 s, and not at all after maxTries at one learner.
+	advancesFor = 10 * protocol.HeartbeatInterval
+	maxTries    = 4
+)
 
 // ErrCopyAbandoned says that the coordinator no longer wants a copy. If the range keeps the learner
 // and this leader, begin again: BeginCopy then waits for new leave.
@@ -29,8 +36,18 @@ type Copy struct {
 	to      NodeID
 	bytes   int64
 	limiter *rate.Limiter
-	// sentBytes needs the lock of copies.
+
+	// The rest needs the lock of copies.
 	sentBytes int64
+	// waiting counts the calls that only a rate holds back, which may outlast advancesFor.
+	waiting       int
+	advancesUntil time.Duration
+}
+
+// tries counts the copies to one learner that have ended, and has the time of the last end.
+type tries struct {
+	count   int
+	endedAt time.Duration
 }
 
 // copyKey has the range's term, since a grant is for one leader.
@@ -50,6 +67,7 @@ type copies struct {
 	heartbeats uint64
 	grants     map[copyKey]copygrant.Grant
 	running    map[copyKey]*Copy
+	tried      map[copyKey]tries
 }
 
 func newCopies(bytesPerS uint64, now func() time.Duration) *copies {
@@ -58,6 +76,7 @@ func newCopies(bytesPerS uint64, now func() time.Duration) *copies {
 		limiter: rate.NewLimiter(limitOf(bytesPerS), burstBytes),
 		grants:  map[copyKey]copygrant.Grant{},
 		running: map[copyKey]*Copy{},
+		tried:   map[copyKey]tries{},
 	}
 }
 
@@ -83,7 +102,9 @@ func (n *Node) BeginCopy(ctx context.Context, r Range, learner Replica) (*Copy, 
 	return c, nil
 }
 
-// Pace waits until so many more bytes may be sent. Count them as Range.Bytes does.
+// Pace waits until so many more bytes may be sent. Count them as Range.Bytes does. Call it for each
+// piece as the learner takes them: a copy that has not called it for 5 s counts as stalled, and the
+// coordinator may give it up.
 func (c *Copy) Pace(ctx context.Context, bytes int) error {
 	for bytes > 0 {
 		isGranted, err := c.of.mayGoOn(c)
@@ -102,12 +123,18 @@ func (c *Copy) Pace(ctx context.Context, bytes int) error {
 }
 
 func (c *Copy) send(ctx context.Context, bytes int) error {
-	if err := errors.Join(c.limiter.WaitN(ctx, bytes), c.of.limiter.WaitN(ctx, bytes)); err != nil {
-		return err
-	}
+	c.of.mu.Lock()
+	c.waiting++
+	c.of.mu.Unlock()
+	err := errors.Join(c.limiter.WaitN(ctx, bytes), c.of.limiter.WaitN(ctx, bytes))
 	c.of.mu.Lock()
 	defer c.of.mu.Unlock()
+	c.waiting--
+	if err != nil {
+		return err
+	}
 	c.sentBytes += int64(bytes)
+	c.advancesUntil = c.of.now() + advancesFor
 	return nil
 }
 
@@ -118,6 +145,7 @@ func (c *Copy) End() {
 	if c.of.running[c.key] == c {
 		delete(c.of.running, c.key)
 		delete(c.of.grants, c.key)
+		c.of.tried[c.key] = tries{c.of.tried[c.key].count + 1, c.of.now()}
 	}
 }
 
@@ -174,7 +202,8 @@ func (cs *copies) noteFence(fence model.Fence) {
 	cs.fence = fence
 }
 
-// noteHeartbeat counts one that was accepted, and forgets the grants that no copy has used.
+// noteHeartbeat counts one that was accepted, and forgets the grants that no copy has used, and the
+// tries that none has followed.
 func (cs *copies) noteHeartbeat() {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -184,6 +213,24 @@ func (cs *copies) noteHeartbeat() {
 			delete(cs.grants, key)
 		}
 	}
+	for key, earlier := range cs.tried {
+		if cs.running[key] == nil && cs.now() >= earlier.endedAt+model.GrantLasts {
+			delete(cs.tried, key)
+		}
+	}
+}
+
+func (cs *copies) isSending(r Range) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return slices.ContainsFunc(r.Replicas, func(to Replica) bool {
+		return cs.running[copyKey{r.ID, r.Term, to.ID}] != nil
+	})
+}
+
+func (cs *copies) advances(c *Copy) bool {
+	isMoving := c.waiting > 0 || cs.now() < c.advancesUntil
+	return isMoving && cs.tried[c.key].count < maxTries
 }
 
 // list adds the copies to a heartbeat. It leaves out a paused one, whose rate may have been given
@@ -200,8 +247,10 @@ func (cs *copies) list(self NodeID, f *protocol.Figures) {
 		if cs.isPaused(g) {
 			continue
 		}
-		f.Advancing = append(f.Advancing,
-			model.CopyProgress{Range: key.r, SentBytes: c.sentBytes, Bytes: c.bytes})
+		if cs.advances(c) {
+			f.Advancing = append(f.Advancing,
+				model.CopyProgress{Range: key.r, SentBytes: c.sentBytes, Bytes: c.bytes})
+		}
 		if copygrant.IsStale(g.Under, cs.fence) {
 			f.Inherited = append(f.Inherited, model.Copy{
 				Range: key.r, From: self, To: c.to, Bytes: c.bytes, BytesPerS: int64(g.BytesPerS),

@@ -26,6 +26,9 @@ type (
 // The methods without a context are called under the kit's lock. They must return promptly, and
 // whatever they return must not be changed afterwards. They may call any method of the Node that
 // has no context.
+//
+// A method with a context must return when that ends. SplitKey and Collector.OldLock get 10 s. If
+// that was too little for a range, the next call gets twice as long.
 type Engine interface {
 	// CreateFirst makes the first range of a new cluster, which covers all keys and has one
 	// replica, here. It returns once that is on the disk. After a crash it may be called again, and

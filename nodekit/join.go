@@ -32,7 +32,7 @@ type Config struct {
 	// LoadCertificates(dir).CoordinatorTLS() gives one that follows renewals. It is nil only for a
 	// cluster without TLS.
 	TLS *tls.Config
-	// Dir is where the kit keeps the node's ID, in a file of its own. Use the engine's directory.
+	// Dir is where the kit keeps the node's ID, in files of its own. Use the engine's directory.
 	Dir string
 	// Addr is the host:port at which gateways and other nodes reach the engine.
 	Addr string
@@ -47,9 +47,13 @@ type Config struct {
 const maxAnswerBytes = 128 << 20
 
 // Join returns the node that config.Dir belongs to. An empty directory gets a new ID. Join waits
-// for the coordinator until ctx ends.
+// for the coordinator until ctx ends. It refuses a directory whose Node has not been closed.
 func Join(ctx context.Context, config Config) (*Node, error) {
 	if err := config.check(); err != nil {
+		return nil, err
+	}
+	lock, err := lockDir(config.Dir)
+	if err != nil {
 		return nil, err
 	}
 	saved, err := loadState(config.Dir)
@@ -57,9 +61,10 @@ func Join(ctx context.Context, config Config) (*Node, error) {
 		saved.Cluster, err = config.awaitCluster(ctx)
 	}
 	if err != nil {
+		lock.Close()
 		return nil, err
 	}
-	n := &Node{config: config, began: time.Now(), state: saved}
+	n := &Node{config: config, began: time.Now(), state: saved, dirLock: lock}
 	n.client = coord.New(coord.Config{Seeds: config.Coordinators, Dial: config.dial, Now: n.now})
 	n.client.Joined.Store(saved.Cluster)
 	n.copies = newCopies(config.CopyBytesPerS, n.now)

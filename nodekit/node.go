@@ -3,6 +3,7 @@ package nodekit
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type Node struct {
 	began  time.Time
 	client *coord.Client
 	copies *copies
+	// dirLock keeps other processes out of config.Dir.
+	dirLock *os.File
 	// state is as Join left it. The fence goes on in the tracker.
 	state state
 
@@ -40,8 +43,11 @@ type Node struct {
 // ID is the node's, for as long as its directory lasts.
 func (n *Node) ID() NodeID { return n.id }
 
-// Close ends the node's connections.
-func (n *Node) Close() { n.client.Close() }
+// Close ends the node's connections, and frees its directory.
+func (n *Node) Close() {
+	n.client.Close()
+	n.dirLock.Close()
+}
 
 // Changed has a range reported at once, and not with the next heartbeat. Call it when a range gets
 // this node as its leader, or a new epoch, since gateways cannot reach it until then.
@@ -104,7 +110,17 @@ func (n *Node) run(ctx context.Context, engine Engine) error {
 	if !n.begin(t.reports.Wake) {
 		return errors.New("nodekit.Node.Run was called twice: call Join again")
 	}
-	abilities := abilitiesOf(engine)
+	// The engine may lead ranges already, so this does not wait until the node has registered.
+	tasks.Go(func() error {
+		return uplink.Every(ctx, protocol.HeartbeatInterval, nil, t.handOverIfCutOff)
+	})
+	tasks.Go(func() error { return n.keepInTouch(ctx, t, tasks) })
+	return tasks.Wait()
+}
+
+// keepInTouch registers the node, and then begins all the tasks that need the coordinator.
+func (n *Node) keepInTouch(ctx context.Context, t *tracker, tasks *errgroup.Group) error {
+	abilities := abilitiesOf(t.engine)
 	open := func(_ context.Context, c *coord.Leader) (uplink.Node[RangeID], error) {
 		return &session{t, c, abilities}, nil
 	}
@@ -122,12 +138,11 @@ func (n *Node) run(ctx context.Context, engine Engine) error {
 		Client: n.client, Cluster: n.state.Cluster, ID: uint64(n.id), Now: n.now,
 		ReportsDue: t.reports.Due(), Open: open,
 	}
-	tasks.Go(func() error { return link.Run(ctx) })
 	tasks.Go(func() error { return uplink.Every(ctx, reporter.TickInterval, nil, t.tick) })
-	if collector, collects := engine.(Collector); collects {
-		tasks.Go(func() error { return n.collect(ctx, engine, collector) })
+	if collector, collects := t.engine.(Collector); collects {
+		tasks.Go(func() error { return t.collect(ctx, collector, n.client.ReportLocks) })
 	}
-	return tasks.Wait()
+	return link.Run(ctx)
 }
 
 // begin returns false if the node has run before.

@@ -131,12 +131,18 @@ func (t *tracker) obey(command *pdpb.RegionHeartbeatResponse) error {
 	if err != nil {
 		return err
 	}
-	if protocol.ExceedsCopyLimits(command, uint64(r.Bytes), r.Term) {
+	asked := protocol.StepOf(command)
+	isRenewal := asked.AddLearner != nil && r.index(replicaOf(asked.AddLearner)) >= 0
+	size := uint64(r.Bytes)
+	if isRenewal {
+		// The coordinator reserves no more once the learner is added, however the range grows.
+		size = 0
+	}
+	if protocol.ExceedsCopyLimits(command, size, r.Term) {
 		t.reports.Add(r.ID)
 		return errors.New("the range has grown, or has had an election, since")
 	}
-	asked := protocol.StepOf(command)
-	if asked.AddLearner != nil && r.index(replicaOf(asked.AddLearner)) >= 0 {
+	if isRenewal {
 		t.node.copies.grant(r, asked.AddLearner.Id, protocol.CopyRateOf(command))
 		return nil
 	}
@@ -158,7 +164,9 @@ func (s *session) Split(ctx context.Context, command *pdpb.RegionHeartbeatRespon
 	}
 	keys := slices.SortedFunc(slices.Values(command.SplitRegion.Keys), bytes.Compare)
 	if len(keys) == 0 {
-		key, err := s.engine.SplitKey(ctx, r, command.SplitRegion.Policy == pdpb.CheckPolicy_SCAN)
+		byLoad := command.SplitRegion.Policy == pdpb.CheckPolicy_SCAN
+		var key []byte
+		s.scan(ctx, r, func(ctx context.Context) { key, err = s.engine.SplitKey(ctx, r, byLoad) })
 		if err != nil {
 			return err
 		}
@@ -251,7 +259,10 @@ func (h *heartbeat) Answered(*pdpb.StoreHeartbeatResponse) error { return nil }
 
 func (h *heartbeat) Accepted(_ context.Context, answer *pdpb.StoreHeartbeatResponse) error {
 	t := h.tracker
-	t.do(func() { t.level = protocol.FormatLevelIn(answer.XXX_unrecognized) })
+	t.do(func() {
+		t.level = protocol.FormatLevelIn(answer.XXX_unrecognized)
+		t.cut = cut{}
+	})
 	t.node.copies.noteHeartbeat()
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -15,7 +16,11 @@ import (
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
-const stateFile = "meridian-node.json"
+const (
+	stateFile = "meridian-node.json"
+	// lockFile is the kit's own, since an engine may lock the directory itself.
+	lockFile = "meridian-node.lock"
+)
 
 // state is all that the kit keeps on the disk. An empty directory never takes over an earlier
 // node's ID, because that node has voted, and the new one cannot know how.
@@ -32,12 +37,34 @@ type state struct {
 	Founding protocol.Founding `json:"founding,string,omitempty"`
 }
 
+// lockDir makes a directory if it is missing, and holds it until the file is closed. Two processes
+// with one directory would have one ID, and could each cast its vote.
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == nil {
+		return file, nil
+	}
+	file.Close()
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another node is using %s: stop it, or give this one a directory "+
+			"of its own", dir)
+	}
+	return nil, fmt.Errorf("locking %s: %w", file.Name(), err)
+}
+
 // loadState returns the zero state for a directory that has none.
 func loadState(dir string) (s state, err error) {
 	path := filepath.Join(dir, stateFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s, os.MkdirAll(dir, 0o700)
+		return s, nil
 	}
 	if err != nil {
 		return s, err

@@ -34,7 +34,8 @@ const (
 )
 
 // Step is a command that the kit has checked. It comes from the latest coordinator, is for the
-// range's present epoch, and leaves a majority of the voters healthy as far as Before shows.
+// range's present epoch, and leaves a majority of the voters healthy as far as Before shows. Only a
+// Transfer may be the kit's own, once the node has not reached the coordinator for 15 s.
 type Step struct {
 	Kind StepKind
 	// Before is the range, as Engine.Range has just described it.

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerline/meridian/nodekit/coord"
 	"github.com/ledgerline/meridian/nodekit/model"
@@ -21,7 +22,7 @@ const (
 )
 
 // tracker shows an Engine to a Reporter: it is a reporter.Node. Its lock stands in for the event
-// loop that package uplink expects, and all its methods but do and tick need that lock.
+// loop that package uplink expects, and all its methods without a context, but do, need that lock.
 type tracker struct {
 	node   *Node
 	engine Engine
@@ -33,6 +34,7 @@ type tracker struct {
 	ticks   reporter.Tick
 	fence   model.Fence
 	level   int
+	cut     cut
 	// notes has the ranges that are led here. It is nil until they have been looked at.
 	notes map[RangeID]*notes
 	// current is the range that the Reporter is asking about. The engine goes on meanwhile, and
@@ -48,6 +50,8 @@ type notes struct {
 	load        Load
 	loadAt      reporter.Tick
 	check       *check
+	// patience is the time for a scan of the range, or 0 if none has overrun.
+	patience time.Duration
 }
 
 // check is a quorum check for one coordinator, in one term of the range.

@@ -390,7 +390,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [dropped-hold-ends](dropped-hold-ends.md): a hold ended though it was never released.
 - [gc-resumes-at-once](gc-resumes-at-once.md): after `gc off`, a new lifetime took effect at once.
 - [hot-key-stays-jammed](hot-key-stays-jammed.md): one burst all but stops a hot key, and its ordinary load keeps it stopped.
-- [kit-lock-search-hangs](kit-lock-search-hangs.md): with `nodekit`, a cut of 6 s stops all collection for good.
+- [kit-lock-search-hangs](kit-lock-search-hangs.md): with `nodekit`, a cut of 6 s stopped all collection for good.
 - [probes-keep-gateway-collapsed](probes-keep-gateway-collapsed.md): after an outage of 30 s, a gateway at 40% of its capacity never recovers while its load lasts.
 - [python-child-keeps-parents-hold](python-child-keeps-parents-hold.md): under gevent, a forked child kept a released hold, which stopped all collection.
 - [uwsgi-idle-worker-keeps-hold](uwsgi-idle-worker-keeps-hold.md): an idle uWSGI worker kept a hold that it had released.
@@ -490,9 +490,11 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [zone-with-empty-node-is-repaired](zone-with-empty-node-is-repaired.md): a silent zone is repaired in spite of `zone_wait`, if only one of its nodes holds replicas.
 - [example-engine-misroutes-keys](example-engine-misroutes-keys.md): with the example engine, keys got the wrong route for good after the first split.
 - [keeper-drain-stops-timestamps](keeper-drain-stops-timestamps.md): a drain removed a keeper that the roll needed.
-- [kit-calls-stuck-copy-advancing](kit-calls-stuck-copy-advancing.md): with `nodekit`, a link that is cut during a copy stalls the repair for over 10 minutes.
-- [kit-growing-range-never-repaired](kit-growing-range-never-repaired.md): with `nodekit`, a range that grows during its copy is never repaired.
-- [kit-leader-never-hands-over](kit-leader-never-hands-over.md): with `nodekit`, a leader that is cut from the members keeps its ranges from repair.
+- [kit-calls-stuck-copy-advancing](kit-calls-stuck-copy-advancing.md): with `nodekit`, a link that was cut during a copy stalled the repair for over 10 minutes.
+- [kit-growing-range-never-repaired](kit-growing-range-never-repaired.md): with `nodekit`, a range that grew during its copy was never repaired.
+- [kit-shares-its-directory](kit-shares-its-directory.md): two processes on `nodekit` could use one directory.
+- [example-path-is-a-pattern](example-path-is-a-pattern.md): the example engine forgot its replicas if its path had a bracket.
+- [kit-leader-never-hands-over](kit-leader-never-hands-over.md): with `nodekit`, a leader that was cut from the members kept its ranges from repair.
 - [maintenance-forgets-dead-node](maintenance-forgets-dead-node.md): just after a failover, maintenance is granted beside a dead node, and a range stops.
 - [own-nodes-get-no-first-range](own-nodes-get-no-first-range.md): after an unattended recovery, a cluster's first `nodekit` nodes never get a range.
 - [rollback-breaks-host-spread](rollback-breaks-host-spread.md): after a rollback to 0.2.0, a rule with `--spread host` stops all repair.

@@ -1,6 +1,6 @@
-# kit-calls-stuck-copy-advancing: with `nodekit`, a link that is cut during a copy stalls the repair for over 10 minutes
+# kit-calls-stuck-copy-advancing: with `nodekit`, a link that was cut during a copy stalled the repair for over 10 minutes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of 917675b2, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause** (proved: a copy of the kit that lists only copies that were paced in the last 5 s passes). nodekit's copies.list (copy.go) puts every copy that has a grant into Advancing, whether or not its sentBytes has moved. Planner.followProgress takes that at its word, and so extends the deadline at every heartbeat. Each way round a cut link in superviseCopy is only for a copy that does not advance.
 
-**Fix.** None has been tried in the product. One idea is to note the time in Copy.send, and list a copy only for 5 s after that. The planner could also compare the bytes sent.
+**Fix.** A copy is listed for 5 s after `Pace` last let bytes go. That alone had two faults, both found by reading. Below 52 kB/s, one burst waits for over 5 s in the kit's own limiter, so that wait counts as advancing. And an engine that gives up and begins again would send a few bytes each time, and be listed for ever. So, much as in `meridian-store`, the fifth try at one learner is not listed.
 
-**Test.** `TestKitCallsStuckCopyAdvancing`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Cost.** An engine that calls `Pace` once for a whole range, or whose learner takes long to store it, gets only the planner's ordinary deadline for that time.
+
+**Test.** `TestACopyIsListedOnlyWhileItAdvances` in `nodekit`. On real processes, the case above was repaired after 29 s.

@@ -1,6 +1,6 @@
-# kit-growing-range-never-repaired: with `nodekit`, a range that grows during its copy is never repaired
+# kit-growing-range-never-repaired: with `nodekit`, a range that grew during its copy was never repaired
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of 917675b2, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause** (proved: a copy of the kit that tests no size in a renewal passes). nodekit's tracker.obey (session.go) tests ExceedsCopyLimits against the live Range.Bytes before it looks whether the command only renews a running copy's grant. The planner's copyStep renews with the first reservation, which it raises only before the learner is added. So every renewal is refused, and the grant lapses. meridian-store compares only its declared size, which real writes do not change. extensions.proto (copy_bytes) tells every other node to do as the kit does.
 
-**Fix.** None has been tried in the product. One idea is to test the size only for a copy that has yet to begin, and say so in extensions.proto. Or have the planner send no limit with a renewal.
+**Fix.** The size counts only in a command that adds the learner, and extensions.proto says so. The term still counts in every one. To excuse only a running copy would not have been enough: the planner reserves no more once the learner is added, so a copy that had to begin again would get no grant.
 
-**Test.** `TestKitGrowingRangeNeverRepaired`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Cost.** A copy that begins again may be larger than its reservation of bytes in flight. It keeps to its rate. A node that was written from the old text of extensions.proto keeps the bug.
+
+**Test.** `TestARangeThatGrowsKeepsItsGrant` in `nodekit`. On real processes, the case above was repaired after 84 s, and after 82 s without the writes.

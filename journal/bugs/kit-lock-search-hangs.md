@@ -1,6 +1,6 @@
-# kit-lock-search-hangs: with `nodekit`, a cut of 6 s stops all collection for good
+# kit-lock-search-hangs: with `nodekit`, a cut of 6 s stopped all collection for good
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent check of 917675b2, by a model.
 
@@ -10,6 +10,8 @@
 
 **Cause** (proved: a dump of the node's goroutines shows it, and a deadline in a copy of the kit cures it). nodekit's `searchable` (collect.go) calls Collector.OldLock with Run's own context, which has no deadline, on the one goroutine that also asks for safe points and calls Collect. CheckLeader gets 2 s, and nothing tells an engine that OldLock must give up by itself. A linearizable read that has lost its leadership is never answered by etcd's Raft, so the example's engine.commit waits for that context for ever. meridian-store has limits of its own.
 
-**Fix.** None has been tried in the product. One idea is to give each call of OldLock a deadline in the kit, and fail the example's waiting calls when a replica ceases to lead. A search that has timed out must not count as clear.
+**Fix.** Each call of `OldLock` gets 10 s, and so does `SplitKey`, which had no deadline either. A search that has timed out is not clear. A fixed deadline was rejected: these calls cannot resume, so a range that needs longer would never be searched, as it was before. If a range overruns while it still serves in the same term, its next call gets twice as long, until the node ceases to lead it. The node logs each overrun. The example now fails its waiting calls, clients' too, as soon as a replica ceases to lead or is removed.
 
-**Test.** `TestKitLockSearchHangs`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Cost.** A range whose search takes over 10 s is read in vain at first, for less than twice the time that it needs. An engine that ignores its context still hangs.
+
+**Test.** `TestASearchForLocksEndsThoughTheEngineIsSlowOrSilent` and `TestASearchForASplitKeyEndsThoughTheEngineIsSlowOrSilent` in `nodekit`, and `TestAFormerLeaderAnswersItsCallers` in `examples/engine`. The case above passes on real processes.

@@ -92,26 +92,6 @@ func TestOwnNodesGetNoFirstRange(t *testing.T) {
 	play(t, "own-nodes-get-no-first-range", maxPlays)
 }
 
-func TestKitGrowingRangeNeverRepaired(t *testing.T) {
-	knownbug.Expect(t, "kit-growing-range-never-repaired", "still has two replicas")
-	play(t, "kit-growing-range-never-repaired", maxPlays)
-}
-
-func TestKitCallsStuckCopyAdvancing(t *testing.T) {
-	knownbug.Expect(t, "kit-calls-stuck-copy-advancing", "still waits for that copy")
-	play(t, "kit-calls-stuck-copy-advancing", maxPlays)
-}
-
-func TestKitLeaderNeverHandsOver(t *testing.T) {
-	knownbug.Expect(t, "kit-leader-never-hands-over", "no repair has begun")
-	play(t, "kit-leader-never-hands-over", maxPlays)
-}
-
-func TestKitLockSearchHangs(t *testing.T) {
-	knownbug.Expect(t, "kit-lock-search-hangs", "no safe point is cleared any more")
-	play(t, "kit-lock-search-hangs", maxPlays)
-}
-
 func TestRollbackBreaksHostSpread(t *testing.T) {
 	knownbug.Expect(t, "rollback-breaks-host-spread", "its replica is not replaced")
 	play(t, "rollback-breaks-host-spread", maxPlays, "OLD="+labtest.Release020.Programs(t))
