@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. One idea is to let a backlog excuse a leader only for a limited time.
 
-**Test.** `TestBacklogKeepsSickLeader`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestBacklogKeepsSickLeader`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it. **It has not been seen to show the bug in this form:** on four cores of a busy machine its load never got going, with the programs of 917675b2 either.

@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. One idea is to issue a certificate for each made-up node.
 
-**Test.** `TestBenchReportsRefusedUnderTLS`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestBenchReportsRefusedUnderTLS`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

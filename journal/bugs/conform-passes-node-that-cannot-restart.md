@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. One idea is to call `restart` broken if a node that conform has killed and started again is not heard under its ID. Or make that check before the two others.
 
-**Test.** `TestConformPassesNodeThatCannotRestart`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestConformPassesNodeThatCannotRestart`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

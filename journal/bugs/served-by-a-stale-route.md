@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. A fix might put the versions into that list, or call a range unknown while a split that was ordered is unreported.
 
-**Test.** `TestServedByAStaleRoute`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestServedByAStaleRoute`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. One idea is to ask a second time, on a new connection.
 
-**Test.** `TestStatusUsesForgottenConnections`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestStatusUsesForgottenConnections`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

@@ -15,4 +15,4 @@
 
 **Fix.** None has been tried in the product. A fix might treat a ticketed session as opened only once it has had an answer, and shun tickets after a few that have not. Connecting sooner, or keeping connections, would bring back a fleet's storms of handshakes.
 
-**Test.** `TestUselessSessionsBlockTCP`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestUselessSessionsBlockTCP`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

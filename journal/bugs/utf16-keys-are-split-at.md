@@ -12,4 +12,4 @@
 
 **Fix.** None has been tried in the product. A fix might decode a file that begins with a mark of UTF-16, or refuse a line with a raw control byte, since keys have \xNN for those.
 
-**Test.** `TestUTF16KeysAreSplitAt`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make open-bugs` runs it.
+**Test.** `TestUTF16KeysAreSplitAt`, in `internal/lab/checks/scenes`, is marked as expected to fail. `make faults` runs it.

@@ -32,11 +32,6 @@ func TestUnroutedRangeBlocksAgentsLookups(t *testing.T) {
 	play(t, "unrouted-range-blocks-agents-lookups", maxPlays)
 }
 
-func TestUselessSessionsBlockTCP(t *testing.T) {
-	knownbug.Expect(t, "useless-sessions-block-tcp", "got next to no timestamps")
-	play(t, "useless-sessions-block-tcp", maxPlays)
-}
-
 func TestBalancerStallsEveryTwoMinutes(t *testing.T) {
 	knownbug.Expect(t, "balancer-stalls-every-two-minutes", "behind the balancer waited over")
 	play(t, "balancer-stalls-every-two-minutes", maxPlays)
@@ -142,11 +137,6 @@ func TestRenewedGatewayCalledExpiring(t *testing.T) {
 	play(t, "renewed-gateway-called-expiring", maxPlays)
 }
 
-func TestServedByAStaleRoute(t *testing.T) {
-	knownbug.Expect(t, "served-by-a-stale-route", "status called all keys served")
-	play(t, "served-by-a-stale-route", maxPlays)
-}
-
 func TestStatusUnderstatesOverload(t *testing.T) {
 	knownbug.Expect(t, "status-understates-overload", "status never said more than")
 	play(t, "status-understates-overload", maxPlays)
@@ -157,19 +147,9 @@ func TestStatusNeedsHairpin(t *testing.T) {
 	play(t, "status-needs-hairpin", maxPlays)
 }
 
-func TestStatusUsesForgottenConnections(t *testing.T) {
-	knownbug.Expect(t, "status-uses-forgotten-connections", "calls running members silent")
-	play(t, "status-uses-forgotten-connections", maxPlays)
-}
-
 func TestQuotaUnseenInContainer(t *testing.T) {
 	knownbug.Expect(t, "quota-unseen-in-container", "and status does not say so")
 	play(t, "quota-unseen-in-container", maxPlays)
-}
-
-func TestConformPassesNodeThatCannotRestart(t *testing.T) {
-	knownbug.Expect(t, "conform-passes-node-that-cannot-restart", "FAULT: conform exits with 0")
-	play(t, "conform-passes-node-that-cannot-restart", maxPlays)
 }
 
 func TestScatterNotKeptEven(t *testing.T) {
@@ -185,16 +165,6 @@ func TestRefusedSpreadHasSplit(t *testing.T) {
 func TestRawSpreadLeavesPartsEmpty(t *testing.T) {
 	knownbug.Expect(t, "raw-spread-leaves-parts-empty", "keys lie in only")
 	play(t, "raw-spread-leaves-parts-empty", maxPlays)
-}
-
-func TestUTF16KeysAreSplitAt(t *testing.T) {
-	knownbug.Expect(t, "utf16-keys-are-split-at", "FAULT: the command succeeded")
-	play(t, "utf16-keys-are-split-at", maxPlays)
-}
-
-func TestBenchReportsRefusedUnderTLS(t *testing.T) {
-	knownbug.Expect(t, "bench-reports-refused-under-tls", "cannot make up 6 nodes")
-	play(t, "bench-reports-refused-under-tls", maxPlays)
 }
 
 func TestBenchRestartRepeatsLookups(t *testing.T) {
