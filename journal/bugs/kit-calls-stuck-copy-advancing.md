@@ -14,4 +14,4 @@
 
 **Cost.** An engine that calls `Pace` once for a whole range, or whose learner takes long to store it, gets only the planner's ordinary deadline for that time.
 
-**Test.** `TestACopyIsListedOnlyWhileItAdvances` in `nodekit`. On real processes, the case above was repaired after 29 s.
+**Test.** `TestACopyIsListedOnlyWhileItAdvances` in `nodekit`. On real processes, the case above was repaired after 24 to 34 s in 15 runs of 16. The other took 98 s, for a reason that was not found.
