@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,11 +24,13 @@ func TestCallersShareOverviewsThatBeganAfterTheyAsked(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			return health.Overview{Members: make([]health.Member, serial)}
 		})
+		server := &Server{overviews: shared}
 		var callers sync.WaitGroup
 		for range 300 {
 			callers.Go(func() {
 				before := made.Load()
-				o, err := shared.get(t.Context())
+				answer, err := server.overview(new(http.Request))
+				o, _ := answer.(health.Overview)
 				if err != nil || int64(len(o.Members)) <= before {
 					t.Errorf("got overview %d after %d had begun: %v", len(o.Members), before, err)
 				}

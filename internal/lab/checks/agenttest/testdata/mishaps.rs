@@ -12,6 +12,7 @@ use std::{env, ptr, thread};
 use meridian_client::{Client, Error};
 
 extern "C" {
+    fn alarm(seconds: u32) -> u32;
     fn fork() -> i32;
     fn waitpid(child: i32, status: *mut i32, options: i32) -> i32;
     fn write(file: i32, bytes: *const u8, count: usize) -> isize;
@@ -77,12 +78,14 @@ fn forks(client: &Client) {
 }
 
 /// Forks while other threads do nothing but enter the client, so that they often have its locks.
+/// With this many, about one fork in thirty finds a lock taken.
 fn forks_often(client: &Client) {
+    const THREADS: usize = 8;
     let is_done = AtomicBool::new(false);
-    let (started, mut status) = (Barrier::new(3), 0);
+    let (started, mut status) = (Barrier::new(THREADS + 1), 0);
     report(client, 1);
     thread::scope(|scope| {
-        for _ in 0..2 {
+        for _ in 0..THREADS {
             scope.spawn(|| {
                 started.wait();
                 while !is_done.load(SeqCst) {
@@ -91,15 +94,20 @@ fn forks_often(client: &Client) {
             });
         }
         started.wait();
-        for _ in 0..200 {
+        for _ in 0..300 {
             let child = unsafe { fork() };
             if child == 0 {
+                unsafe { alarm(60) };
                 drop(client.request_timestamps(0));
                 unsafe { _exit(0) }
             }
             unsafe { waitpid(child, ptr::addr_of_mut!(status), 0) };
+            if status != 0 {
+                break;
+            }
         }
         is_done.store(true, SeqCst);
+        assert_eq!(status, 0, "a child has hung or failed");
     });
 }
 
