@@ -1960,3 +1960,49 @@ numbers of requests and the limits are the same, and so is what members and rela
 `TestKitLockSearchHangs`, `TestKitCallsStuckCopyAdvancing`, `TestKitGrowingRangeNeverRepaired` and `TestKitLeaderNeverHandsOver` showed open
 bugs, and took up to two minutes each. They went with the fixes, after their scripts had passed unchanged. `nodekit/deadlines_test.go` tests
 the same in simulated time, with mutants. Nobody else has reviewed this yet.
+
+## A second reading of the changes since 0.3.0
+
+A model that did not write the changes read every change to an existing test, fixture, mutant, model and lab helper since 917675b2. Its verdicts are
+model-labelled. It ran only what the tables say that it ran. Its own changes have had no second reader.
+
+### What checks less
+
+| change | verdict |
+|---|---|
+| `TestTheLoggedLeadOnlyFalls` is deleted | **It checked less, and is restored.** It also showed that the lead falls in steps. With a lead that only falls to nothing, the scenes of the lead and of the origin passed. `TestTheLoggedLeadFallsAsFarAsTheClocksCatchUp` fails then. |
+| Failed seeds in `TestTheSeedsChooseTheCluster` | **A limit has changed,** from no time to a second. That is the fix's cost. The time is still exact. |
+| `onlyOneAnswers`, the liar's test of a Router, and the two mocks that now name an address | **The same demands, in a narrower scene.** The old scenes, in which half of the addresses or more were never the cluster's, are now refused on purpose. `onlyOneAnswers` also takes as long as two relays need to start, so its gateways no longer dial at once after a kill or a new certificate. The mock of the admin client also gained a timeout of 300 ms for headers. The liar was seen to be asked for the route in both cases. |
+| The unfinished requests at a storage node | **The same limits, under a lighter load.** A request that is held back sends 1 MB of its 16, and one that is let in after its connection's last request has begun is never filled. The node grew by 130 MB, of 700 allowed. Without the node's limits and budget both tests still fail, at 412 MB and 2,389 MB. But pacing now holds these requests before a connection's limit is reached, so that limit is left to the tests of `port`. |
+| Torture's `needless-commands` waits for the roll | **Narrower, outside CI.** With keepers, torture no longer restores a backup from before the roll. CI plays this fault only without keepers, where nothing has changed. |
+| `TestTheChangelogBeginsWithThisRelease` | **Looser, on purpose.** It no longer notices a release whose changelog still has a section named Unreleased. |
+| The four scenes of `nodekit` are deleted | **Narrower.** They were added after 0.3.0. Their successors have mutants, but no test now cuts a real link under the example engine in those four ways. |
+
+### What is as strict
+
+| change | as strict? |
+|---|---|
+| `TestADroppedHoldEnds` | Yes. A transaction gets the same demand and the same minute. Of a bare hold the opposite is demanded, which is the fix. |
+| The two restores that waited for vetting | Stricter. They are no longer steered round their bug. |
+| `foundAgain`, `TestANewClusterBeginsAboveAnotherOracle`, `TestNodesCollectOnlyAtASafePointThatTheRollHas` | Yes. Each keeps its assertions, and demands a new refusal. The second founding now succeeds only beside a paused node. |
+| The shared `backup` of `recovery` | Yes. With the old backup ten tests now fail, and all others pass with either. |
+| The mutant "data that the clock has passed" | Yes. It removes the same condition. It is now caught only without a floor, and the second guard has a mutant of its own. |
+| The mutants of the lead, the kept time, vetting and a keeper's marker | Yes. They remove the same safeguards. "Recovering without the lead" takes two edits, since the lead is now added in two places. |
+| Not listed above: the mutants of `TestADiskRemembersARebuildThatALaterRollLacks` and of the kit's "outgrown" | Yes. The same safeguards, tests and messages. |
+| Not listed above: torture's `unguarded` also removes the process's budget | Yes. The budget would hide the missing limits. The same violation is demanded. |
+| Not listed above: torture strikes keepers, and the simulator's keepers can be full | Yes. The only earlier run with keepers names no fault that the new nemesis has. The old storm of the roll draws from the same faults. |
+| Not listed above: `savedJudge`, `TestOpenBugsAndOnlyThoseAreMarkedAndListed`, `TestEveryBitOfAnOpeningIsChecked`, the tables of floors and times, `sizes`, `keepers.pml` and `roll.pml` | Stricter. They only add demands or cases. |
+| Not listed above: `fillTable`, and the tests of the oracle's clock, the contact desk and `rollkeeper`; `simos`, the drivers' build and the scenes' `lib.sh` | Yes. They follow new names and signatures, or serve new tests. No figure has changed. |
+| Six marked scenes have moved into CI | They only run more often. |
+
+### Tests that had not been seen to fail
+
+Each fix was undone by hand.
+
+| test | without its fix |
+|---|---|
+| `TestUnreadScrapesKeepNobodyFromScraping`, `TestAFloodGetsNoMoreGarbageThanItTakesToScan`, `TestAFloorIsReadAsPeopleTypeIt`, `TestAnAdminIsRefusedHoweverItWasRevoked`, `TestAbandonedCallsDoNotPileUpInAnOutage`, `TestAHolderWithALongNameCanBeRevoked`, the ailment in `TestStatusWarnsOfAKeepersCertificate`, and Python/orphan of `TestClientsOutlastMishaps` | Each fails, for its own reason. |
+| `TestASplitLeavesEachKeyInTheRangeOfItsPosition` | It fails. But it calls only `SplitKey`, and not the three places that compare a key with a bound. |
+| `TestCallersShareOverviewsThatBeganAfterTheyAsked` | It fails. It did not show that the server's handler shares, and now goes through that. |
+| `TestPDsPortAdmitsTheSocketsUsers` | It fails. It does not show that `meridian agent` uses the guard. The new `TestTheAgentsCommandGuardsPDsPort` fails if it does not. |
+| Rust/locks of `TestClientsOutlastMishaps` | **It passed.** With two threads, 9 forks of 2,000 met a taken lock, and it made 200. With eight, 12 of 400 did. It now makes 300 beside eight, demands that each child ends well, and fails. |
