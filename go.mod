@@ -15,9 +15,9 @@ require (
 	github.com/coreos/go-systemd/v22 v22.5.0
 	github.com/dustin/go-humanize v1.1.0
 	github.com/guptarohit/asciigraph v0.10.0
-	github.com/ledgerline/meridian/client v0.3.0
-	github.com/ledgerline/meridian/nodekit v0.3.0
-	github.com/ledgerline/meridian/stockclient v0.3.0
+	github.com/ledgerline/meridian/client v0.4.0-dev
+	github.com/ledgerline/meridian/nodekit v0.4.0-dev
+	github.com/ledgerline/meridian/stockclient v0.4.0-dev
 	github.com/pingcap/kvproto v0.0.0-20260608025309-50b863799195
 	github.com/pingcap/log v1.1.1-0.20221110025148-ca232912c9f3
 	github.com/prometheus/client_golang v1.25.0

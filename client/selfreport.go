@@ -18,7 +18,7 @@ import (
 
 // release is this module's version. Go's build information would say "(devel)" in every program
 // that is built in a workspace, as the released agent is.
-const release = "0.3.0"
+const release = "0.4.0-dev"
 
 // WithName sets the name by which `meridian status` and `meridian gateway list` know the gateway.
 // It is printable text of up to 128 bytes. The default is PROGRAM@HOSTNAME.

@@ -1945,10 +1945,6 @@ No second reader has checked these yet.
 `TestNodesCollectOnlyAtASafePointThatTheRollHas` raised the safe point while the keepers were away, and demanded that this succeeds, which
 was [the bug](bugs/restore-lowers-safe-point.md). It now demands that the raise is made and not confirmed. Its other assertions are the same.
 
-## The changelog's first heading
-
-`TestTheChangelogBeginsWithThisRelease` now passes over one section named Unreleased. The first heading after it must still be the programs' release.
-
 ## A storage node may leave a large request waiting
 
 The caller in `TestOneGatewayConnectionFillsAMembersMemory` and `TestAMalformedHeaderDoesNotSwitchOffTheLimitsOnMemory` waited until the server let

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.github.ledgerline</groupId>
   <artifactId>meridian-client</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0-dev</version>
   <name>Meridian client</name>
   <description>Timestamps, routes and holds from Meridian, through its agent</description>
   <url>https://github.com/ledgerline/meridian</url>

@@ -80,9 +80,8 @@ func TestEachProgramKnowsItsVersionAndItsNeighbours(t *testing.T) {
 func TestTheChangelogBeginsWithThisRelease(t *testing.T) {
 	text, err := os.ReadFile("../../CHANGELOG.md")
 	labtest.Must(t, err)
-	released := strings.Replace(string(text), "\n## Unreleased\n", "", 1)
-	first := regexp.MustCompile(`(?m)^## (\S+)`).FindStringSubmatch(released)
-	if first == nil || first[1] != version.Release {
+	first := regexp.MustCompile(`(?m)^## (\S+)`).FindSubmatch(text)
+	if first == nil || string(first[1]) != version.Release {
 		t.Errorf("the first heading is %q, but the programs say %s", first, version.Release)
 	}
 }

@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the version number, as in CHANGELOG.md.
-const Release = "0.3.0"
+const Release = "0.4.0-dev"
 
 // MaxFormatLevel is the newest format level that this release reads. The level covers what members
 // and storage nodes store and send to each other, and backups. docs/upgrading.md says when to raise

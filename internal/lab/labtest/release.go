@@ -16,6 +16,7 @@ const (
 	// Release020Dev is the first with format level 2.
 	Release020Dev Release = "92fad4cc"
 	Release020    Release = "34cd99f6"
+	Release030    Release = "917675b2"
 )
 
 // Binary is the path of the release's meridian-lab.
