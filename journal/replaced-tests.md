@@ -2002,3 +2002,10 @@ Each fix was undone by hand.
 | `TestCallersShareOverviewsThatBeganAfterTheyAsked` | It fails. It did not show that the server's handler shares, and now goes through that. |
 | `TestPDsPortAdmitsTheSocketsUsers` | It fails. It does not show that `meridian agent` uses the guard. The new `TestTheAgentsCommandGuardsPDsPort` fails if it does not. |
 | Rust/locks of `TestClientsOutlastMishaps` | **It passed.** With two threads, 9 forks of 2,000 met a taken lock, and it made 200. With eight, 12 of 400 did. It now makes 300 beside eight, demands that each child ends well, and fails. |
+## Upgrades, beside an election and from 0.3.0
+
+On a machine with a load of 500, `TestARollingUpgradeARollbackAndFinalizingUnderLoad` got the refusal that an old leader gives, where it
+expected the new leader's. It now hands over again in that case, as it already did before its check of `status`. It still demands the same
+words, and fails at once if finalizing succeeds.
+
+`TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback` now begins at 0.3.0. Its former self is `TestGatewaysOfLevel2WorkThroughAnUpgradeAndARollback`.

@@ -32,6 +32,7 @@ func TestTheDisksAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
 		"0.2.0-dev":         {labtest.Release020Dev},
 		"0.2.0":             {labtest.Release020},
 		"0.2.0-unfinalized": {labtest.Release011, labtest.Release020},
+		"0.3.0":             {labtest.Release030},
 	} {
 		for _, ending := range []string{"stopped", "power-cut"} {
 			t.Run(name+"/"+ending, func(t *testing.T) {

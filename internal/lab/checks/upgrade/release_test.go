@@ -65,9 +65,17 @@ func TestTheUpgradeFromTheLastReleaseAndARestoreOfItsBackup(t *testing.T) {
 	r.load.finish(t)
 }
 
-// The old benchmarks stand for old gateways. They check every answer, and fail at a wrong one.
 func TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback(t *testing.T) {
-	r := startRolloutFrom(t, labtest.Release020.Binary(t), labtest.Binary(t))
+	rollBesideOldGateways(t, labtest.Release030)
+}
+
+func TestGatewaysOfLevel2WorkThroughAnUpgradeAndARollback(t *testing.T) {
+	rollBesideOldGateways(t, labtest.Release020)
+}
+
+// The old benchmarks stand for old gateways. They check every answer, and fail at a wrong one.
+func rollBesideOldGateways(t *testing.T, old labtest.Release) {
+	r := startRolloutFrom(t, old.Binary(t), labtest.Binary(t))
 	ctx, stop := context.WithCancel(t.Context())
 	var gateways sync.WaitGroup
 	defer gateways.Wait()

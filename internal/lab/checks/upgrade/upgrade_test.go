@@ -56,10 +56,21 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 		if _, err := r.run(r.old, "member", "handover", a.Name); err != nil {
 			return err
 		}
-		return r.checkStatus(`(?m)^a .* leader .* `+nextRelease+` `,
-			`(?m)^b .* `+version.Release+` `, usesNewestLevel, "An upgrade is under way")
+		if err := r.checkStatus(`(?m)^a .* leader .* `+nextRelease+` `,
+			`(?m)^b .* `+version.Release+` `, usesNewestLevel, "An upgrade is under way",
+		); err != nil {
+			return err
+		}
+		// An old leader refuses too, but names the members.
+		said, err := r.run(r.next, "upgrade", "finalize", "--yes")
+		if err == nil {
+			t.Fatalf("an upgrade of one member was finalized:\n%s", said)
+		}
+		if !strings.Contains(said, "upgrade every storage node first") {
+			return fmt.Errorf("the refusal does not name the storage nodes: %s", said)
+		}
+		return nil
 	}))
-	r.expectRefusal("upgrade every storage node first", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, r.roll(r.next, r.Stores...))
 	r.expectRefusal("b, c cannot read format level", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, errors.Join(b.Stop(), b.Wipe()))
