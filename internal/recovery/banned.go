@@ -68,9 +68,6 @@ func (s Survey) keepBans(p *Plan) error {
 	return nil
 }
 
-// keptCopies is how many nodes' records hold the same muster. One may be revoked or removed later.
-const keptCopies = 3
-
 // keepMusters records who took part in the last rebuild, which also gave up nodes that it could not
 // name. One node's word will do, because the nodes that a muster excludes are only shut out, and
 // only until that node's certificate is revoked. One muster is kept for each certificate.
@@ -88,7 +85,7 @@ func (s Survey) keepMusters(p *Plan) {
 			continue
 		}
 		text := fmt.Sprint(n.Muster)
-		if copies[text] == keptCopies {
+		if copies[text] == registry.MusterCopies {
 			continue
 		}
 		id := rangemap.NodeID(n.Node)

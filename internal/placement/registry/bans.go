@@ -101,17 +101,21 @@ func (t *Table) findAccusers(
 	return accusers
 }
 
-// testimony is what a node has said of rebuilds: to this leader, or else to the last recovery.
+// testimony is what a node has said of rebuilds: to this leader, or else as the log has it.
 func (e *Node) testimony() (bans []uint64, muster protocol.Muster) {
 	lists := e.Lists
 	if lists == nil {
 		return e.Record.ForgottenBans, e.Record.Muster
 	}
-	if lists.Muster.Ballot() < e.Record.Muster.Ballot() {
+	if lists.Muster.Ballot() < e.Record.Muster.Ballot() || namesNobody(lists.Muster) {
 		return lists.Banned, e.Record.Muster
 	}
 	return lists.Banned, lists.Muster
 }
+
+// namesNobody says that a keeper knows of a rebuild, but not who took part. Release 0.3.0 stored
+// only the ballot.
+func namesNobody(muster protocol.Muster) bool { return len(muster) == 1 }
 
 // CheckNotBanned refuses a node that BannedRecords has shut out.
 func (r Record) CheckNotBanned() error {

@@ -55,7 +55,7 @@ type Record struct {
 	IsCommonWitness bool `json:"common_witness,omitempty"`
 	// DisplacedIn is the generation in which an operator last gave it up.
 	DisplacedIn uint64 `json:"displaced_in,omitempty"`
-	// Muster is what the node told a restore or a recovery of its last rebuild, if it was kept.
+	// Muster is what the node has told of its last rebuild, if the log lacks that and it was kept.
 	Muster protocol.Muster `json:"roll,omitempty"`
 	// Retired says that the node has written its removal to its own disk, so that it takes no
 	// replica even if this log is restored.

@@ -11,6 +11,9 @@ import (
 // maxForgottenBans bounds what a thief can add to each of its nodes' records.
 const maxForgottenBans = 128
 
+// MusterCopies is how many nodes' records hold the same muster. One may be revoked or removed later.
+const MusterCopies = 3
+
 // AccountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
 // A node that an earlier generation let return may have done so, and survived a rebuild since.
 // An empty node at its address accounts for nothing, since its disk may only be unmounted.
@@ -36,7 +39,7 @@ func (t *Table) AccountedIn(r Record) uint64 {
 // one that knows of a rebuild without such a node, and a keeper of the roll that tells nothing.
 //
 // A ban of a node that has no record is logged with the accuser, so that it meets that node if it
-// ever registers. Records for such nodes would let a thief use up MaxNodes.
+// ever registers. So is a muster. Records for such nodes would let a thief use up MaxNodes.
 func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
 	isLetIn := func(id uint64) bool {
 		banned := t.Nodes[rangemap.NodeID(id)]
@@ -53,18 +56,65 @@ func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
 			continue
 		}
 		bans, muster := node.testimony()
+		if node.Lists != nil && namesNobody(node.Lists.Muster) &&
+			!t.hasSettledRebuild(node.Lists.Muster.Ballot()) {
+			continue
+		}
 		if len(bans) > len(t.Nodes)+maxForgottenBans || slices.ContainsFunc(bans, isLetIn) ||
 			t.letsInExcluded(muster) {
 			continue
 		}
 		forgotten := slices.DeleteFunc(slices.Clone(bans), hasRecord)
-		if len(forgotten) <= maxForgottenBans {
-			record.BansPending = false
-			record.ForgottenBans = slices.Clone(forgotten) // This frees the room of the others.
-			changed = append(changed, record)
+		if len(forgotten) > maxForgottenBans {
+			continue
 		}
+		record.BansPending = false
+		record.ForgottenBans = slices.Clone(forgotten) // This frees the room of the others.
+		if t.lacksMuster(record, muster) {
+			record.Muster = slices.Clone(muster)
+			return append(changed, record), nil // The next call counts this copy.
+		}
+		changed = append(changed, record)
 	}
 	return changed, nil
+}
+
+// lacksMuster says whether a witness's muster belongs in its record. The log keeps one for each
+// certificate and kind of node, which is all that findAccusers reads.
+func (t *Table) lacksMuster(witness Record, muster protocol.Muster) bool {
+	logged, _ := t.UnknownBelow()
+	if muster.Ballot() <= max(uint64(logged), witness.Muster.Ballot()) || len(muster) > MaxNodes+1 {
+		return false
+	}
+	copies := 0
+	for id, node := range t.Nodes {
+		other := node.Record
+		if id == witness.ID || other.Gone() || other.Muster.Ballot() <= uint64(logged) {
+			continue
+		}
+		if other.Holder != "" && other.Holder == witness.Holder && other.Keeper == witness.Keeper {
+			return false
+		}
+		if slices.Equal(other.Muster, muster) {
+			copies++
+		}
+	}
+	return copies < MusterCopies
+}
+
+// hasSettledRebuild says whether the log has a rebuild, or the muster of it or of a later one, and
+// lets in no node which that leaves out.
+func (t *Table) hasSettledRebuild(ballot uint64) bool {
+	if logged, _ := t.UnknownBelow(); ballot <= uint64(logged) {
+		return true
+	}
+	for _, node := range t.Nodes {
+		muster := node.Record.Muster
+		if muster.Ballot() >= ballot && !node.Record.Gone() && !t.letsInExcluded(muster) {
+			return true
+		}
+	}
+	return false
 }
 
 // letsInExcluded says whether the log lacks a muster's rebuild, and lets in a node that it gave up.

@@ -66,6 +66,47 @@ func TestAKeeperIsAccountedForOnlyByWhatItTells(t *testing.T) {
 	}
 }
 
+// settle logs what SettledRecords decides, until that is nothing.
+func settle(l *Table) {
+	for changed, _ := l.SettledRecords(nil); len(changed) > 0; changed, _ = l.SettledRecords(nil) {
+		for _, record := range changed {
+			l.Nodes[record.ID].Record = record
+		}
+	}
+}
+
+// Nodes 1 and 2 took part in a rebuild that the log lacks. Node 7 did not, and has no record.
+func TestASettledMusterOutlastsTheLeaderThatHeardIt(t *testing.T) {
+	l := accusing(rebuiltLog{ballot: "0"}, 1)
+	l.Nodes[1].Record.BansPending = true
+	l.Nodes[1].Lists = &protocol.Serving{Muster: protocol.Muster{1, 2, 9}}
+	settle(l)
+	l.Nodes[1].Lists = nil
+	if got := l.findAccusers(nil, 7); l.Nodes[1].Record.BansPending || got[7] != 1 || got[2] != 0 {
+		t.Errorf("under the next leader, the accusers are %v", got)
+	}
+}
+
+// Node 1 is a keeper that learned of the rebuild under release 0.3.0. Node 2 survived that rebuild.
+func TestAKeeperThatKnowsOnlyABallotWaitsForAnotherWitness(t *testing.T) {
+	l := accusing(rebuiltLog{ballot: "0"}, 1)
+	keeper, survivor := l.Nodes[1], l.Nodes[2]
+	keeper.Record.Keeper = true
+	keeper.Record.BansPending = true
+	keeper.Lists = &protocol.Serving{Muster: protocol.Muster{9}}
+	if got := l.findAccusers(nil, 7); len(got) != 0 {
+		t.Errorf("it accuses %v", got)
+	}
+	if settle(l); !keeper.Record.BansPending {
+		t.Error("it is accounted for before any node has said who took part")
+	}
+	survivor.Record.BansPending = true
+	survivor.Lists = &protocol.Serving{Muster: protocol.Muster{2, 9}}
+	if settle(l); keeper.Record.BansPending {
+		t.Error("it is not accounted for by the survivor's muster")
+	}
+}
+
 func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *testing.T) {
 	record := Record{DisplacedIn: 2}
 	record.Lost = true
