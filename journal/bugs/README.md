@@ -241,6 +241,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [wide-rebuild](wide-rebuild.md): `range recover` never finishes for a wide span.
 - [wide-survey](wide-survey.md): after a wide loss, `range recover` sends gigabytes in each survey.
 - [empty-keeper-ends-witness-wait](empty-keeper-ends-witness-wait.md): an empty keeper had the one witness of a rebuild removed.
+- [keepers-word-lost-at-failover](keepers-word-lost-at-failover.md): a witness's muster ended with the leader that heard it.
+- [upgraded-keeper-accuses-survivor](upgraded-keeper-accuses-survivor.md): an upgraded keeper said that a rebuild had given up every node.
 - [returning-keeper-undoes-rebuild](returning-keeper-undoes-rebuild.md): the keeper that knew of a rebuild ended the wait without telling.
 
 ## Storage nodes with old disks or memory

@@ -11,7 +11,7 @@ import (
 // maxForgottenBans bounds what a thief can add to each of its nodes' records.
 const maxForgottenBans = 128
 
-// MusterCopies is how many nodes' records hold the same muster. One may be revoked or removed later.
+// MusterCopies is how many records hold the same muster. One may be revoked or removed later.
 const MusterCopies = 3
 
 // AccountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
@@ -109,8 +109,8 @@ func (t *Table) hasSettledRebuild(ballot uint64) bool {
 		return true
 	}
 	for _, node := range t.Nodes {
-		muster := node.Record.Muster
-		if muster.Ballot() >= ballot && !node.Record.Gone() && !t.letsInExcluded(muster) {
+		told := node.Record.Muster
+		if told.Ballot() >= ballot && !node.Record.Gone() && !t.letsInExcluded(told) {
 			return true
 		}
 	}

@@ -90,19 +90,22 @@ func TestASettledMusterOutlastsTheLeaderThatHeardIt(t *testing.T) {
 // Node 1 is a keeper that learned of the rebuild under release 0.3.0. Node 2 survived that rebuild.
 func TestAKeeperThatKnowsOnlyABallotWaitsForAnotherWitness(t *testing.T) {
 	l := accusing(rebuiltLog{ballot: "0"}, 1)
-	keeper, survivor := l.Nodes[1], l.Nodes[2]
+	keeper := l.Nodes[1]
+	survivor := l.Nodes[2]
 	keeper.Record.Keeper = true
 	keeper.Record.BansPending = true
 	keeper.Lists = &protocol.Serving{Muster: protocol.Muster{9}}
 	if got := l.findAccusers(nil, 7); len(got) != 0 {
 		t.Errorf("it accuses %v", got)
 	}
-	if settle(l); !keeper.Record.BansPending {
+	settle(l)
+	if !keeper.Record.BansPending {
 		t.Error("it is accounted for before any node has said who took part")
 	}
 	survivor.Record.BansPending = true
 	survivor.Lists = &protocol.Serving{Muster: protocol.Muster{2, 9}}
-	if settle(l); keeper.Record.BansPending {
+	settle(l)
+	if keeper.Record.BansPending {
 		t.Error("it is not accounted for by the survivor's muster")
 	}
 }
