@@ -51,8 +51,8 @@ can have millions. Instead an identity has 8 reads under way at a member, read o
 
 ## What it costs
 
-- A gateway that freezes amid a large request keeps its share until gRPC's keep-alive closes it, after 80 s. That share is at most half of
-  the process's, but it can hold up the large writes of gateways with the same certificate.
+- Gateways that freeze amid large messages hold up the others' for about 10 s. At first they kept their shares for 80 s, which
+  [failed other gateways' calls](bugs/dead-gateways-block-large-writes.md).
 - A process of under 2.4 GiB allows an identity less than the 256 and 384 MiB of before.
 - Under 2,048 files, a port has fewer places than before, and under any limit it loses one for each dialled peer beyond the slack.
 

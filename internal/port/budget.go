@@ -138,6 +138,7 @@ func AwaitRoom(ctx context.Context) error {
 	}
 	// One call of each connection watches the budget, so that a change wakes few.
 	m := meterFrom(ctx)
+	defer m.accounted.table.noteWaiter(answers)()
 	if err := m.watching.Acquire(ctx, 1); err != nil {
 		return err
 	}

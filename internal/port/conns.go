@@ -55,6 +55,7 @@ type connTable struct {
 	limitBytes int64
 	sockets    int
 	budget     *budget
+	stalls     stallWatch
 	memory     [memoryKinds]memoryLimit
 	id         *trust.Identity
 	turnstiles turnstiles
@@ -102,9 +103,10 @@ func (a *account) isTrusted() bool {
 // accountedConn is a TCP connection that gives its place and its memory back when closed.
 type accountedConn struct {
 	*net.TCPConn
-	table   *connTable
-	revoked atomic.Bool
-	outbox  *Outbox // Nil if writes block as usual.
+	table    *connTable
+	revoked  atomic.Bool
+	progress progress
+	outbox   *Outbox // Nil if writes block as usual.
 	// turnstiles do not change after the connection is set up.
 	turnstiles turnstiles
 	// skipsTurnstile is set by SkipNextTurnstile. It belongs to the goroutine that reads.
@@ -350,15 +352,20 @@ func (s *connTable) closeIdleFor(limit time.Duration) {
 
 // idle returns how long the connection has carried no data. It asks the kernel (TCP_INFO), because
 // a read deadline would have to be renewed on every read.
-func (c *accountedConn) idle() (idle time.Duration) {
+func (c *accountedConn) idle() time.Duration {
+	info := c.tcpInfo()
+	return time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
+}
+
+// tcpInfo is zero for a connection that has been closed.
+func (c *accountedConn) tcpInfo() (info unix.TCPInfo) {
 	if raw, err := c.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 			if err == nil {
-				idle = time.Duration(min(info.Last_data_recv, info.Last_data_sent)) *
-					time.Millisecond
+				info = *got
 			}
 		})
 	}
-	return idle
+	return info
 }

@@ -67,6 +67,8 @@
 //   - At a storage node, an eighth of that budget is served at once of the requests over 1 MiB,
 //     and another of those over 16 KiB. One identity gets half of each. A bounded number wait, and
 //     the rest are dropped, and refused after a second or more.
+//   - While calls wait for that budget, a connection that holds some of it, and has moved no byte
+//     for 10 s, is closed (stalled.go).
 //   - Reads of the admin API that need the leader run 8 at once, and scrapes 4. Others wait for
 //     2 s, and then get the status 429. An HTTP caller that stops reading is cut off in a minute.
 //   - Requests count at their unpacked and decoded size. Two of over 32 KiB are unpacked at once,

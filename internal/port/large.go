@@ -128,7 +128,13 @@ func (c *accountedConn) awaitShare(ctx context.Context, length int64) (done func
 		}
 	}
 	for i, l := range route {
-		if err := l.served.Acquire(ctx, weight); err != nil {
+		if l.served.TryAcquire(weight) {
+			continue
+		}
+		stopWaiting := c.table.noteWaiter(requests)
+		err := l.served.Acquire(ctx, weight)
+		stopWaiting()
+		if err != nil {
 			release(route[:i])
 			return nil, status.FromContextError(err).Err()
 		}
@@ -166,6 +172,12 @@ func paced(handle grpc.MethodHandler) grpc.MethodHandler {
 				return nil, err
 			}
 			defer done()
+			arrived := m.accounted.expectRequest(length)
+			defer arrived()
+			return handle(server, ctx, func(request any) error {
+				defer arrived()
+				return decode(request)
+			}, in)
 		}
 		return handle(server, ctx, decode, in)
 	}

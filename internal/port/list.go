@@ -76,11 +76,14 @@ func (s *meteredServerStream) recvList(l *listMessage) error {
 		return err
 	}
 	defer done()
+	arrived := connFrom(s.Context()).expectRequest(int64(length))
+	defer arrived()
 	var data mem.BufferSlice
 	switch {
 	case length <= maxMessageBytes:
 		data, err = stream.Read(length)
 		defer data.Free()
+		arrived()
 		if err == nil && isCompressed && unpacksTooLong(data) {
 			packed := data.Reader()
 			defer packed.Close()
@@ -92,6 +95,7 @@ func (s *meteredServerStream) recvList(l *listMessage) error {
 		body := bufio.NewReaderSize(&messageBody{stream, length}, listChunkBytes)
 		r := listReader{body: body, call: s.call}
 		err = r.readAll()
+		arrived()
 		l.omitted = r.omitted
 		data = mem.BufferSlice{mem.SliceBuffer(r.kept)}
 	}

@@ -21,3 +21,8 @@ func TestAPortWithoutOneOfItsBudgetsIsCaught(t *testing.T) {
 	caught("callers", "no descriptors", "descriptors.go",
 		"table.(*connTable).shrink()", "_ = table")
 }
+
+func TestAPortThatSparesFrozenCallersIsCaught(t *testing.T) {
+	mutant.Caught(t, "./internal/port", "TestFrozenCallersKeepNobody", "was held up",
+		mutant.Edit{File: "internal/port/stalled.go", Old: "s.closeStalled(waiting)", New: ""})
+}

@@ -331,6 +331,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [returning-node-holds-all-it-missed](returning-node-holds-all-it-missed.md): a returning node held in memory all the log that it had missed.
 - [full-port-ends-storage-node](full-port-ends-storage-node.md): callers took the descriptors that the database needed.
 - [large-writes-fill-node-memory](large-writes-fill-node-memory.md): honest gateways got storage nodes killed.
+- [dead-gateways-block-large-writes](dead-gateways-block-large-writes.md): dead gateways stopped everyone's large writes.
+- [dead-gateways-block-large-reads](dead-gateways-block-large-reads.md): dead gateways stopped everyone's large reads.
 
 ## Transactions, scans and garbage collection
 
