@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -18,6 +20,9 @@ type write struct {
 	command []byte
 	// request is nil if the command does not decode. That is refused when it is applied.
 	request mvcc.Write
+	// leave gives back the write's room in writeQueues. If isTaken, the loop will call it.
+	leave   func()
+	isTaken atomic.Bool
 
 	// The loop sets these, and release reads them only once the loop has given an outcome.
 	check  bancheck.Check
@@ -32,14 +37,32 @@ func (s *ranges) Propose(
 	if err != nil {
 		return mvcc.Result{}, err
 	}
-	defer leave()
-	w := &write{route: route, command: command}
+	w := &write{route: route, command: command, leave: leave}
+	defer w.end(ctx)
 	w.request, _ = mvcc.Decode(command)
 	err = s.with(func(p *process) (err error) {
 		written, err = w.run(ctx, p)
 		return err
 	})
 	return written, err
+}
+
+// end lets a large write whose caller has given up keep its room, since Raft still has its bytes.
+func (w *write) end(ctx context.Context) {
+	if ctx.Err() != nil && w.isTaken.Load() {
+		time.AfterFunc(maxAbandonedStay, w.leave)
+	} else {
+		w.leave()
+	}
+}
+
+// take fails for a large write that may have given back its room before the loop came to it.
+func (w *write) take(ctx context.Context) error {
+	if len(w.command) <= smallWriteBytes {
+		return nil
+	}
+	w.isTaken.Store(true)
+	return ctx.Err()
 }
 
 func (w *write) run(ctx context.Context, p *process) (mvcc.Result, error) {
@@ -49,6 +72,7 @@ func (w *write) run(ctx context.Context, p *process) (mvcc.Result, error) {
 	began := p.Machine.Now()
 	inLoop := func(n *node, r *replica, finish func(outcome)) {
 		if err := w.admit(ctx, n, r); err != nil {
+			w.leave()
 			finish(outcome{err: err})
 			return
 		}
@@ -64,6 +88,9 @@ func (w *write) run(ctx context.Context, p *process) (mvcc.Result, error) {
 
 // admit refuses a transaction that spans a rebuild, and begins the ban check.
 func (w *write) admit(ctx context.Context, n *node, r *replica) error {
+	if err := w.take(ctx); err != nil {
+		return err
+	}
 	if err := n.rebuilds.checkSpansRebuild(ctx, r, w.request); err != nil {
 		return err
 	}
@@ -75,6 +102,7 @@ func (w *write) admit(ctx context.Context, n *node, r *replica) error {
 func (w *write) propose(n *node, r *replica, finish func(outcome)) {
 	entry := wire.Proposal{Version: w.route.RegionEpoch.GetVersion(), Write: w.command}
 	n.propose(r, entry, func(result outcome) {
+		w.leave()
 		w.region = r.Region
 		result.written.LedSince = r.ledSince
 		finish(result)

@@ -333,6 +333,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [large-writes-fill-node-memory](large-writes-fill-node-memory.md): honest gateways got storage nodes killed.
 - [dead-gateways-block-large-writes](dead-gateways-block-large-writes.md): dead gateways stopped everyone's large writes.
 - [dead-gateways-block-large-reads](dead-gateways-block-large-reads.md): dead gateways stopped everyone's large reads.
+- [abandoned-writes-fill-node-memory](abandoned-writes-fill-node-memory.md): writes whose callers gave up got storage nodes killed.
 
 ## Transactions, scans and garbage collection
 
