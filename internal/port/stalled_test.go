@@ -21,7 +21,8 @@ type freezingConn struct {
 }
 
 func (c *freezingConn) Write(b []byte) (int, error) {
-	if c.leftBytes -= len(b); c.leftBytes < 0 {
+	c.leftBytes -= len(b)
+	if c.leftBytes < 0 {
 		<-c.thawed
 	}
 	return c.Conn.Write(b)

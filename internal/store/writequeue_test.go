@@ -106,7 +106,7 @@ func TestTheLargeWritesOfAllRangesHaveOneLimit(t *testing.T) {
 func TestAbandonedWritesThatGiveBackTheirRoomAreCaught(t *testing.T) {
 	mutant.Caught(t, "./internal/store", "TestAWriteKeepsItsRoom", "has given back its room",
 		mutant.Edit{
-			File: "internal/store/write.go", Old: "isTaken.Store(true)", New: "isTaken.Store(false)",
+			File: "internal/store/write.go", Old: "Store(true)", New: "Store(false)",
 		})
 }
 
