@@ -49,7 +49,7 @@ func (s *ranges) Propose(
 
 // end lets a large write whose caller has given up keep its room, since Raft still has its bytes.
 func (w *write) end(ctx context.Context) {
-	if ctx.Err() != nil && w.isTaken.Load() {
+	if w.isTaken.Load() && ctx.Err() != nil {
 		time.AfterFunc(maxAbandonedStay, w.leave)
 	} else {
 		w.leave()

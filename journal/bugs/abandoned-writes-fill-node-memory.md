@@ -1,6 +1,6 @@
 # abandoned-writes-fill-node-memory: writes whose callers gave up got storage nodes killed
 
-**Status:** fixed for writes of over 64 KiB. 917675b2 has it too.
+**Status:** fixed. 917675b2 has it too. The cost below says what the fix does not cover.
 
 **Found by** an independent check of the fixes, by a model.
 
