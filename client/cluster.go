@@ -15,7 +15,10 @@ import (
 // them. So every answer names its cluster, and the Router takes only those of the cluster that the
 // seeds chose at its start (fastlane.ClusterChoice).
 
-const clusterHeader = "Meridian-Cluster"
+const (
+	clusterHeader  = "Meridian-Cluster"
+	foundingHeader = "Meridian-Founding"
+)
 
 // surveySeed casts a seed's vote. A frontend answers HEAD by itself, even while there is no leader.
 func (r *Router) surveySeed(ctx context.Context, addr string) {
@@ -42,9 +45,11 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 		// Without a choice, the list is from a seed of an earlier build, which may never vote.
 		r.cluster.Adopt(cluster)
 	}
-	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS), r.askAddresses)
+	founding, _ := strconv.ParseUint(answer.Header.Get(foundingHeader), 10, 64)
+	unproven := fastlane.MustProve(answer.TLS)
+	err := r.cluster.Vote(ctx, addr, cluster, founding, unproven, r.askAddresses)
 	if err == nil {
-		err = r.cluster.Check(cluster)
+		err = r.cluster.CheckVoter(cluster, founding)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", addr, err)

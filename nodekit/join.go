@@ -1,6 +1,7 @@
 package nodekit
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/ledgerline/meridian/nodekit/coord"
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 // Config says who and where a node is.
@@ -57,8 +59,9 @@ func Join(ctx context.Context, config Config) (*Node, error) {
 		return nil, err
 	}
 	saved, err := loadState(config.Dir)
+	var founding protocol.Founding
 	if err == nil && saved.Node == 0 {
-		saved.Cluster, err = config.awaitCluster(ctx)
+		saved.Cluster, founding, err = config.awaitCluster(ctx)
 	}
 	if err != nil {
 		lock.Close()
@@ -67,6 +70,7 @@ func Join(ctx context.Context, config Config) (*Node, error) {
 	n := &Node{config: config, began: time.Now(), state: saved, dirLock: lock}
 	n.client = coord.New(coord.Config{Seeds: config.Coordinators, Dial: config.dial, Now: n.now})
 	n.client.Joined.Store(saved.Cluster)
+	n.client.ChosenFounding.Store(uint64(founding))
 	n.copies = newCopies(config.CopyBytesPerS, n.now)
 	err = n.client.Retry(ctx, saved.Cluster, func(c *coord.Leader) error { return n.join(ctx, c) })
 	if err != nil {
@@ -165,12 +169,12 @@ func onlyMembers(given *tls.Config) *tls.Config {
 
 // awaitCluster finds the cluster that an empty node is to join. Addresses are reused, so to believe
 // the first answer would leave that to a race.
-func (c Config) awaitCluster(ctx context.Context) (uint64, error) {
+func (c Config) awaitCluster(ctx context.Context) (uint64, protocol.Founding, error) {
 	for tries := 0; ; tries++ {
 		answers, failure := c.askForClusters(ctx)
 		cluster, err := chooseCluster(c.Coordinators, answers)
 		if cluster != 0 || err != nil {
-			return cluster, err
+			return cluster, foundingAmong(answers), err
 		}
 		if tries%60 == 0 {
 			slog.Warn("waiting for the coordinator, at most of its addresses", "why", failure)
@@ -178,9 +182,17 @@ func (c Config) awaitCluster(ctx context.Context) (uint64, error) {
 		select {
 		case <-time.After(coord.MaxRetryPause):
 		case <-ctx.Done():
-			return 0, errors.Join(context.Cause(ctx), failure)
+			return 0, 0, errors.Join(context.Cause(ctx), failure)
 		}
 	}
+}
+
+// foundingAmong returns the first founding that an answer tells, if any does.
+func foundingAmong(answers []*pdpb.GetMembersResponse) (first protocol.Founding) {
+	for _, answer := range answers {
+		first = cmp.Or(first, protocol.ToldFounding(answer.GetHeader()))
+	}
+	return first
 }
 
 // chooseCluster takes the answer from each address, which is nil if none has named a cluster. It
@@ -194,7 +206,8 @@ func chooseCluster(addrs []string, answers []*pdpb.GetMembersResponse) (uint64, 
 		if answer == nil {
 			continue
 		}
-		if cluster != 0 && answer.Header.ClusterId != cluster {
+		isNamesake := protocol.ToldFounding(answer.Header).Contradicts(foundingAmong(answers))
+		if cluster != 0 && (answer.Header.ClusterId != cluster || isNamesake) {
 			return 0, fmt.Errorf("%s and %s are of different clusters: take the other cluster's "+
 				"out of Config.Coordinators", foundAt, addrs[i])
 		}

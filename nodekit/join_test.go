@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
 func TestANewNodeJoinsOnlyAClusterThatHasMostOfItsAddresses(t *testing.T) {
@@ -16,6 +18,20 @@ func TestANewNodeJoinsOnlyAClusterThatHasMostOfItsAddresses(t *testing.T) {
 		got, err := chooseCluster([]string{"a:1", "b:1", "c:1"}, answers)
 		if got != want || err != nil {
 			t.Errorf("if the only answer lists %s, the node joins cluster %d: %v", listed, got, err)
+		}
+	}
+}
+
+func TestANewNodeJoinsNeitherOfTwoFoundings(t *testing.T) {
+	for second, isRefused := range map[protocol.Founding]bool{0: false, 10: false, 20: true} {
+		var answers []*pdpb.GetMembersResponse
+		for _, founding := range []protocol.Founding{10, second} {
+			header := &pdpb.ResponseHeader{ClusterId: 7}
+			protocol.AddFounding(header, founding)
+			answers = append(answers, &pdpb.GetMembersResponse{Header: header})
+		}
+		if _, err := chooseCluster([]string{"a:1", "b:1"}, answers); (err != nil) != isRefused {
+			t.Errorf("the verdict on foundings 10 and %d is %v", second, err)
 		}
 	}
 }

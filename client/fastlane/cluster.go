@@ -5,12 +5,13 @@ package fastlane
 // routes must never be used. Believing the first answer would leave that to a race.
 //
 // So a cluster is chosen only if most of the seeds are its own. A seed is its own if it has
-// answered with that cluster's ID, which is its vote. Seeds may also be dead, so a silent one
-// counts for a cluster that names it as one of its frontends, now or formerly. Silence alone never
-// counts, however long it lasts. The choice is final: by the time that the seeds say otherwise,
-// they may all have been given away. See journal/choosing-a-cluster.md.
+// answered with that cluster's ID and founding, which are its vote. Seeds may also be dead, so a
+// silent one counts for a cluster that names it as one of its frontends, now or formerly. Silence
+// alone never counts, however long it lasts. The choice is final: by the time that the seeds say
+// otherwise, they may all have been given away. See journal/choosing-a-cluster.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type AskAddresses = func(ctx context.Context, addr string, cluster uint64) []str
 
 // ClusterChoice decides which cluster is a caller's own. It is safe for concurrent use.
 type ClusterChoice struct {
-	chosen atomic.Uint64
+	chosen atomic.Pointer[identity]
 	// made is closed once chosen is set.
 	made chan struct{}
 
@@ -47,8 +48,8 @@ type ClusterChoice struct {
 }
 
 type vote struct {
-	// cluster is zero until the seed has named one. It is kept if the seed fails later.
-	cluster uint64
+	// identity is zero until the seed has named a cluster. It is kept if the seed fails later.
+	identity
 	// unproven is set for a relay under TLS, which is not believed against a member.
 	unproven bool
 }
@@ -63,9 +64,19 @@ func NewClusterChoice(seeds []string) *ClusterChoice {
 }
 
 // Chosen returns the cluster's ID, or zero until the choice is made.
-func (c *ClusterChoice) Chosen() uint64 { return c.chosen.Load() }
+func (c *ClusterChoice) Chosen() uint64 { return c.own().cluster }
 
-// Check returns an error unless cluster has been chosen.
+// Founding returns the chosen cluster's, or zero if that is not known.
+func (c *ClusterChoice) Founding() uint64 { return c.own().founding }
+
+func (c *ClusterChoice) own() identity {
+	if chosen := c.chosen.Load(); chosen != nil {
+		return *chosen
+	}
+	return identity{}
+}
+
+// Check returns an error unless a cluster with that ID has been chosen.
 func (c *ClusterChoice) Check(cluster uint64) error {
 	if own := c.Chosen(); own != cluster {
 		return fmt.Errorf("it is of cluster %d, and this process is of cluster %d: "+
@@ -74,9 +85,16 @@ func (c *ClusterChoice) Check(cluster uint64) error {
 	return nil
 }
 
+// CheckVoter returns an error unless a process with that vote is of the chosen cluster.
+func (c *ClusterChoice) CheckVoter(cluster, founding uint64) error {
+	return cmp.Or(c.Check(cluster), CheckFounding(c.Founding(), founding))
+}
+
 // Adopt chooses a cluster without the seeds' vote, unless the choice has been made.
-func (c *ClusterChoice) Adopt(cluster uint64) {
-	if c.chosen.CompareAndSwap(0, cluster) {
+func (c *ClusterChoice) Adopt(cluster uint64) { c.choose(identity{cluster: cluster}) }
+
+func (c *ClusterChoice) choose(id identity) {
+	if c.chosen.CompareAndSwap(nil, &id) {
 		close(c.made)
 	}
 }
@@ -85,12 +103,12 @@ func (c *ClusterChoice) Adopt(cluster uint64) {
 // the context ends first, or if no cluster has most of the seeds so far. The caller may then vote
 // again. Unproven is MustProve of that connection.
 func (c *ClusterChoice) Vote(
-	ctx context.Context, addr string, cluster uint64, unproven bool, ask AskAddresses,
+	ctx context.Context, addr string, cluster, founding uint64, unproven bool, ask AskAddresses,
 ) error {
 	if c.Chosen() != 0 {
 		return nil
 	}
-	if !c.note(addr, vote{cluster, unproven}) {
+	if !c.note(addr, vote{identity{cluster, founding}, unproven}) {
 		return errors.New("none of the given addresses has named a cluster yet")
 	}
 	c.joinCanvass(ctx, ask)
@@ -111,11 +129,11 @@ func (c *ClusterChoice) note(addr string, v vote) (isSeed bool) {
 	c.seeds[addr] = v
 	for cluster, count := range c.votes() {
 		if 2*count > len(c.seeds) {
-			c.Adopt(cluster)
+			c.choose(cluster)
 		}
 	}
 	if clusters := slices.Collect(maps.Keys(c.votes())); len(clusters)+len(c.unheard()) == 1 {
-		c.Adopt(clusters[0]) // All have voted, and at most relays contradict the members.
+		c.choose(clusters[0]) // All have voted, and at most relays contradict the members.
 	}
 	return true
 }
@@ -159,7 +177,7 @@ func (c *ClusterChoice) canvass(ctx context.Context, ask AskAddresses) {
 	for addr, v := range voters {
 		go func() {
 			findAmong(ctx, unheard, ask(ctx, addr, v.cluster), func(named []string) {
-				c.weighNamed(v.cluster, named)
+				c.weighNamed(v.identity, named)
 			})
 			ended <- struct{}{}
 		}()
@@ -171,10 +189,11 @@ func (c *ClusterChoice) canvass(ctx context.Context, ask AskAddresses) {
 
 // weighNamed chooses a cluster that no seed contradicts, if it has most of the seeds together with
 // those that it has named.
-func (c *ClusterChoice) weighNamed(cluster uint64, named []string) {
+func (c *ClusterChoice) weighNamed(cluster identity, named []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	votes := c.votes()
+	cluster = c.countedAs(cluster)
 	own := votes[cluster]
 	if own == 0 || len(votes) > 1 {
 		return
@@ -185,7 +204,7 @@ func (c *ClusterChoice) weighNamed(cluster uint64, named []string) {
 		}
 	}
 	if 2*own > len(c.seeds) {
-		c.Adopt(cluster)
+		c.choose(cluster)
 	}
 }
 
@@ -208,18 +227,30 @@ func (c *ClusterChoice) unheard() (addrs []string) {
 	return addrs
 }
 
+// countedAs leaves the founding out if a seed with that ID has told none. That seed could be of any
+// founding, and a cluster must not lose its majority while it is being upgraded.
+func (c *ClusterChoice) countedAs(id identity) identity {
+	for _, v := range c.seeds {
+		if v.cluster == id.cluster && v.founding == 0 {
+			return v.identity
+		}
+	}
+	return id
+}
+
 // votes counts the seeds of each cluster. If members and relays disagree, it counts only members,
 // so that a relay that lies cannot keep a gateway from starting.
-func (c *ClusterChoice) votes() map[uint64]int {
-	all := map[uint64]int{}
-	members := map[uint64]int{}
+func (c *ClusterChoice) votes() map[identity]int {
+	all := map[identity]int{}
+	members := map[identity]int{}
 	for _, v := range c.seeds {
 		if v.cluster == 0 {
 			continue
 		}
-		all[v.cluster]++
+		id := c.countedAs(v.identity)
+		all[id]++
 		if !v.unproven {
-			members[v.cluster]++
+			members[id]++
 		}
 	}
 	if len(all) > 1 && len(members) > 0 {
@@ -234,8 +265,8 @@ func (c *ClusterChoice) whyUndecided() error {
 	defer c.mu.Unlock()
 	var found []string
 	for _, addr := range slices.Sorted(maps.Keys(c.seeds)) {
-		if cluster := c.seeds[addr].cluster; cluster != 0 {
-			found = append(found, fmt.Sprintf("%s is of cluster %d", addr, cluster))
+		if id := c.seeds[addr].identity; id.cluster != 0 {
+			found = append(found, fmt.Sprintf("%s is of %s", addr, id))
 		}
 	}
 	remedy := "leave out those of the other cluster"

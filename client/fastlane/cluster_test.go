@@ -64,7 +64,7 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 						if a.cluster == 0 {
 							return
 						}
-						err := choice.Vote(t.Context(), addrs[i], a.cluster, a.relay, ask)
+						err := choice.Vote(t.Context(), addrs[i], a.cluster, 0, a.relay, ask)
 						if err == nil && choice.Chosen() == 0 {
 							t.Error("a vote has returned before the choice")
 						}

@@ -17,10 +17,10 @@
 // bit 3 calls, bit 4 the leader's clock, bits 7 and 9 lookups, bit 8 zones in the roster, bit 12
 // the route feed (package routefeed), bit 16 lingering, bit 17 check-ins, bit 18 lookups as
 // datagrams, bit 19 tickets, and bit 20 check-ins as datagrams. Bit 21 marks a bound Open. In an
-// Opened, bits 3, 7, 9 and 12 say what a connection would offer. A caller asks for bits 3, 4, 8 and
-// 16 to 18 in the serial of its Hello. The serial of a member's Roster is the most gateways that it
-// has had in the last minutes. From 500 on, a gateway should take turns at the members, as package
-// gateway does.
+// Opened, bits 3, 7, 9 and 12 say what a connection would offer. Bit 23 is FeatureFounding. A
+// caller asks for bits 3, 4, 8, 16 to 18 and 23 in the serial of its Hello. The serial of a
+// member's Roster is the most gateways that it has had in the last minutes. From 500 on, a gateway
+// should take turns at the members, as package gateway does.
 //
 // # The roster
 //

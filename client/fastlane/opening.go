@@ -62,6 +62,8 @@ type Terms struct {
 	Features Features
 	// Revocations is the version of the frontend's list of revocations.
 	Revocations uint64
+	// Founding is told only to a gateway that wants FeatureFounding.
+	Founding uint64
 }
 
 // Opening is a gateway's one attempt to open a session. A frontend answers it at most once, so a
@@ -109,7 +111,8 @@ func (o *Opening) Finish(f Frame) (_ *Session, _ Terms, ok bool) {
 	}
 	o.isDone = true
 	s.Features = Features(le.Uint64(body[8:]))
-	return s, Terms{le.Uint64(body), s.Features, le.Uint64(body[16:])}, true
+	s.takeFounding(body[termsSize:])
+	return s, Terms{le.Uint64(body), s.Features, le.Uint64(body[16:]), s.Founding}, true
 }
 
 // These say why an Issuer does not take an Open.
@@ -179,6 +182,10 @@ func BlobIn(open Frame) []byte {
 // Accept makes the frontend's end of the session, and encodes the Opened in p. The nonce must have
 // been drawn for this call.
 func (r *OpenRequest) Accept(p *Packet, id uint64, own Nonce, terms Terms) (*Session, []byte) {
+	tellsFounding := r.Wants&FeatureFounding != 0 && terms.Founding != 0
+	if tellsFounding {
+		terms.Features |= FeatureFounding
+	}
 	s := &Session{ID: id, Features: terms.Features}
 	s.WantsLingering = terms.Features&FeatureLingering != 0
 	s.in, s.out, s.lookupKey = sessionKeys(&r.ticket, r.Nonce, own, id)
@@ -187,6 +194,9 @@ func (r *OpenRequest) Accept(p *Packet, id uint64, own Nonce, terms Terms) (*Ses
 	body := le.AppendUint64(opened[len(opened):], terms.Cluster)
 	body = le.AppendUint64(body, uint64(terms.Features))
 	body = le.AppendUint64(body, terms.Revocations)
+	if tellsFounding {
+		body = le.AppendUint64(body, terms.Founding)
+	}
 	return s, s.out.aead.Seal(opened, nonce(&p.nonce, header), body, header)
 }
 

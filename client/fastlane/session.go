@@ -50,6 +50,9 @@ type Session struct {
 	// WantsAddresses tells a frontend to set Addresses, which the Welcome then takes to the caller.
 	WantsAddresses bool
 	Addresses      []string
+	// WantsFounding tells a frontend to set Founding, which the Welcome then takes to the caller.
+	WantsFounding bool
+	Founding      uint64
 	// WantsCheckIns tells a frontend that the caller would send a CheckIn in place of a Check.
 	WantsCheckIns bool
 	// WantsLingering tells a frontend that the caller's batches can linger.
@@ -101,6 +104,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	s.WantsErrands = Features(hello.Serial)&FeatureLookupErrands != 0
 	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	s.WantsAddresses = Features(hello.Serial)&FeatureAddresses != 0
+	s.WantsFounding = Features(hello.Serial)&FeatureFounding != 0
 	s.WantsZones = Features(hello.Serial)&FeatureZones != 0
 	s.WantsCheckIns = Features(hello.Serial)&FeatureCheckIns != 0
 	if s.WantsCheckIns {
@@ -122,7 +126,12 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 
 // Welcome completes the handshake that Accept began. Set ID and Features first.
 func (s *Session) Welcome(cluster uint64) {
-	body := append(le.AppendUint64(nil, cluster), strings.Join(s.Addresses, ",")...)
+	body := le.AppendUint64(nil, cluster)
+	if s.Founding != 0 {
+		s.Features |= FeatureFounding
+		body = le.AppendUint64(body, s.Founding)
+	}
+	body = append(body, strings.Join(s.Addresses, ",")...)
 	s.Send(Frame{Kind: Welcome, Serial: uint64(s.Features), Body: body})
 }
 
@@ -139,16 +148,26 @@ func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster u
 		return nil, 0, errors.New("it does not speak the fast lane: check the address")
 	}
 	s.ID = welcome.Session
-	if wants&FeatureAddresses != 0 {
-		s.Addresses = splitAddresses(welcome.Body[8:])
-	}
 	s.Features = Features(welcome.Serial)
+	rest := s.takeFounding(welcome.Body[8:])
+	if wants&FeatureAddresses != 0 {
+		s.Addresses = splitAddresses(rest)
+	}
 	s.MustProve = MustProve(stateOf(conn))
 	if s.MustProve && s.Features&FeatureProofs == 0 {
 		return nil, 0, errors.New("it is no member, and offers no proofs: upgrade that relay")
 	}
 	s.out, s.in, err = deriveSeals(conn)
 	return s, le.Uint64(welcome.Body), err
+}
+
+// takeFounding reads the founding at the start of b, if the features say that it is there.
+func (s *Session) takeFounding(b []byte) (rest []byte) {
+	if s.Features&FeatureFounding == 0 || len(b) < 8 {
+		return b
+	}
+	s.Founding = le.Uint64(b)
+	return b[8:]
 }
 
 // deriveSeals takes a key for each direction from the TLS handshake (RFC 8446, 7.5), if there was

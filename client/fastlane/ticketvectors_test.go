@@ -59,7 +59,7 @@ func ticketExample(t *testing.T) ticketVector {
 	opening := &Opening{ticket: ticket, wants: FeatureLingering, nonce: Nonce(v.GatewayNonce)}
 	v.Open = opening.Datagram()
 	request := surely(testIssuer.ReadOpen(parsed(v.Open), issuedAt))
-	terms := Terms{vectorCluster, FeaturePacing | FeatureLingering | FeatureTickets, 9}
+	terms := Terms{vectorCluster, FeaturePacing | FeatureLingering | FeatureTickets, 9, 0}
 	frontend, opened := request.Accept(new(Packet), v.Session, Nonce(v.FrontendNonce), terms)
 	v.Opened = opened
 	gateway, _, _ := opening.Finish(parsed(opened))

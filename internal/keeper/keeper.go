@@ -252,7 +252,7 @@ func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
 		Muster: self.Muster, IsRemoved: self.IsRemoved,
 	}
 	if leader, err := s.client.FindLeader(r.Context()); err == nil &&
-		leader.Cluster == self.Cluster {
+		leader.Cluster == self.Cluster && !leader.IsOfAnotherFounding() {
 		found.Leader = leader.Addr
 	}
 	found.WriteFailure = trial()

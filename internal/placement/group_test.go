@@ -196,10 +196,11 @@ func (m *member) start() {
 	m.service = placement.New(m, dialer, "/")
 	m.service.Settler = settler{m.group}
 	forwarder := pdapi.NewForwarder(dialer, pdapi.Group{
-		Members: func() []string { return slices.Collect(maps.Keys(m.Group().Votes)) },
-		Leader:  m.LeaderAddr,
-		Cluster: func() uint64 { return clusterID },
-		Leads:   func() bool { return m.Term() != nil },
+		Members:  func() []string { return slices.Collect(maps.Keys(m.Group().Votes)) },
+		Leader:   m.LeaderAddr,
+		Cluster:  func() uint64 { return clusterID },
+		Founding: func() uint64 { return 1 },
+		Leads:    func() bool { return m.Term() != nil },
 	})
 	rpc := port.NewGRPCServer(nil, forwarder.Options()...)
 	mux := http.NewServeMux()

@@ -61,6 +61,7 @@ func (m running) Group() routesyncer.Group {
 	status := m.Status()
 	group := routesyncer.Group{
 		ClusterID: status.Cluster,
+		Founding:  status.Founding,
 		Self:      status.Addr,
 		Votes:     map[string]bool{},
 	}

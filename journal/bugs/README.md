@@ -562,6 +562,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [balancer-stalls-every-two-minutes](balancer-stalls-every-two-minutes.md): with no fault, a gateway behind a balancer waits 1 to 6 s about every two minutes.
 - [client-panics-in-reused-seat](client-panics-in-reused-seat.md): a client without datagrams crashed its process.
 - [dropped-udp-picks-other-cluster](dropped-udp-picks-other-cluster.md): a gateway took a near cluster for its own far one.
+- [gateway-takes-other-founding](gateway-takes-other-founding.md): a gateway took a rehearsal that had its cluster's ID.
 - [gevent-fork-repeats-timestamps](gevent-fork-repeats-timestamps.md): under gevent, calls that had been answered at a fork returned in both processes.
 - [java-client-dies-of-an-error](java-client-dies-of-an-error.md): a passing lack of heap or files ended the Java client for good.
 - [large-fleet-waits-for-detour](large-fleet-waits-for-detour.md): in a large fleet, a gateway that reaches only a relay waits seconds for routes.

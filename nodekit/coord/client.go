@@ -77,11 +77,13 @@ type ClusterChoice interface {
 	// Vote notes a seed's cluster, and waits for the choice. It may ask which addresses are that
 	// cluster's.
 	Vote(
-		ctx context.Context, addr string, cluster uint64, unproven bool,
+		ctx context.Context, addr string, cluster, founding uint64, unproven bool,
 		ask func(ctx context.Context, addr string, cluster uint64) []string,
 	) error
 	// Chosen is 0 until the choice is made.
 	Chosen() uint64
+	// Founding is the chosen cluster's protocol.Founding, or 0 if that is not known.
+	Founding() uint64
 }
 
 // Client is the node's client for the coordinator group, which may be Meridian or PD. It finds
@@ -96,6 +98,9 @@ type Client struct {
 	Joined atomic.Uint64
 	// Until then, the seeds' choice decides, unless a member is of the cluster that the disk names.
 	OnDisk atomic.Uint64
+	// ChosenFounding is the protocol.Founding that the seeds have chosen, or 0. Until the node has
+	// a fence, a member of another is ignored.
+	ChosenFounding atomic.Uint64
 	// fencedBy is the protocol.Founding that the node tells of when it registers.
 	fencedBy atomic.Uint64
 	// isLost is for IsLost.

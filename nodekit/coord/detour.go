@@ -30,7 +30,7 @@ type leaderReply struct {
 }
 
 // FindLeader asks all members at once and takes the first answer, so that a frozen member costs no
-// time.
+// time. The leader of another founding than the node's comes last: it can only explain its refusal.
 func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,12 +42,19 @@ func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 	for _, addr := range addrs {
 		go func() { namings <- c.askWhoLeads(ctx, addr) }()
 	}
-	var first leaderReply
+	var first, namesake leaderReply
 	for range addrs {
 		first = <-namings
-		if first.err == nil {
+		if first.err != nil {
+			continue
+		}
+		if !c.isFencedByOtherThan(protocol.FoundingOf(first.answer.Header)) {
 			return c.adopt(first.answer, c.pathTo(ctx, first))
 		}
+		namesake = first
+	}
+	if namesake.answer != nil && ctx.Err() == nil {
+		return c.adopt(namesake.answer, c.pathTo(ctx, namesake))
 	}
 	if ctx.Err() == nil { // A search is cancelled when a poll has found the successor.
 		c.isLost.Store(true)
@@ -97,13 +104,21 @@ func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
 	answer, err := c.getMembers(ctx, addr)
 	own := c.Joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
+	founding := protocol.ToldFounding(answer.GetHeader())
 	if own == 0 && theirs != 0 && err == nil && theirs != c.OnDisk.Load() {
-		err = c.config.Choice.Vote(ctx, addr, theirs, false, c.askAddresses)
+		err = c.config.Choice.Vote(ctx, addr, theirs, uint64(founding), false, c.askAddresses)
 		own = c.config.Choice.Chosen()
+		c.ChosenFounding.CompareAndSwap(0, c.config.Choice.Founding())
 	}
 	if err == nil && own != 0 && theirs != own {
 		err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: "+
 			"stop it, and see `meridian restore --help`", theirs, own)
+	}
+	isUnfenced := protocol.Founding(c.fencedBy.Load()) == protocol.NoFounding
+	chosen := protocol.Founding(c.ChosenFounding.Load())
+	if err == nil && isUnfenced && founding.Contradicts(chosen) {
+		err = errors.New("it has this cluster's ID, but another `meridian init` has founded it: " +
+			"check the addresses")
 	}
 	if err != nil || addrOf(answer.Leader) == "" || theirs == 0 {
 		return leaderReply{err: errors.Join(fmt.Errorf("%s knows no leader", addr), err)}

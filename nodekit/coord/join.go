@@ -53,9 +53,11 @@ func (c *Client) withFencedIn(ctx context.Context) context.Context {
 }
 
 // IsOfAnotherFounding says that the node has its fence from another founding than this leader's.
-func (c *Leader) IsOfAnotherFounding() bool {
+func (c *Leader) IsOfAnotherFounding() bool { return c.isFencedByOtherThan(c.Founding) }
+
+func (c *Client) isFencedByOtherThan(f protocol.Founding) bool {
 	own := protocol.Founding(c.fencedBy.Load())
-	return own != protocol.NoFounding && own != c.Founding
+	return own != protocol.NoFounding && own != f
 }
 
 // WithFounding ends the description with which a node registers.

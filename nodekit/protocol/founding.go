@@ -26,7 +26,7 @@ type Founding uint64
 const (
 	// NoFounding is that of a node which has stored no fence.
 	NoFounding Founding = iota
-	// UnnamedFounding is that of a cluster which drew its own ID. Nobody need store or send it.
+	// UnnamedFounding is that of a cluster which drew its own ID. Nobody need store it.
 	UnnamedFounding
 )
 
@@ -36,10 +36,21 @@ func AddFounding(h *pdpb.ResponseHeader, f Founding) {
 }
 
 // FoundingOf reads the header of an answer to GetMembers.
-func FoundingOf(h *pdpb.ResponseHeader) Founding {
-	f := uint64(UnnamedFounding)
-	tuple.Read(h.XXX_unrecognized, foundingField, &f)
+func FoundingOf(h *pdpb.ResponseHeader) Founding { return max(ToldFounding(h), UnnamedFounding) }
+
+// ToldFounding is NoFounding if the header does not say. PD never does, and release 0.3.0 only with
+// a leader's fence, and if the founding is named.
+func ToldFounding(h *pdpb.ResponseHeader) Founding {
+	var f uint64
+	if h != nil {
+		tuple.Read(h.XXX_unrecognized, foundingField, &f)
+	}
 	return Founding(f)
+}
+
+// Contradicts says that both are known, and differ.
+func (f Founding) Contradicts(other Founding) bool {
+	return f != NoFounding && other != NoFounding && f != other
 }
 
 // AddFencedBy says, in a node's description, which founding has given it its first fence. It must

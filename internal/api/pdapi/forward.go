@@ -70,6 +70,8 @@ type Group struct {
 	// Leader returns the address of the member that is believed to lead, or "".
 	Leader  func() string
 	Cluster func() uint64
+	// Founding tells the cluster from others with its ID, or is 0.
+	Founding func() uint64
 	// Leads says whether this process is the leader.
 	Leads func() bool
 	// Relays counts the cluster's relays. It may be nil.

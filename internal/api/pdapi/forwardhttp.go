@@ -25,7 +25,7 @@ const (
 // them to the leader. A relay has no local source, and passes nil.
 func (f *Forwarder) Routes(local RouteSource) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(placement.ClusterHeader, f.clusterText())
+		placement.NameCluster(w.Header(), f.group.Cluster(), f.group.Founding())
 		if r.Method == http.MethodHead {
 			return // The caller only asks which cluster this is.
 		}

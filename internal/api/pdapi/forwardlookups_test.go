@@ -63,10 +63,11 @@ func (l *echoingLeader) follower(t *testing.T) *Forwarder {
 		return listener.DialContext(ctx)
 	}}
 	f := NewForwarder(port.Dialer{Machine: host}, Group{
-		Members: func() []string { return []string{"leader:1"} },
-		Leader:  func() string { return "leader:1" },
-		Cluster: func() uint64 { return 1 },
-		Leads:   func() bool { return false },
+		Members:  func() []string { return []string{"leader:1"} },
+		Leader:   func() string { return "leader:1" },
+		Cluster:  func() uint64 { return 1 },
+		Founding: func() uint64 { return 1 },
+		Leads:    func() bool { return false },
 	})
 	f.paths.probe = func(_ context.Context, addr string) (probeResult, error) {
 		time.Sleep(time.Millisecond)

@@ -47,6 +47,7 @@ func GroupOfRelay(d *frontend.Frontend, seeds []string) Group {
 	never := func() bool { return false }
 	return Group{
 		Members: members, Leader: d.Leader, Cluster: d.Cluster, Leads: never, Relays: d.Relays,
+		Founding: d.Founding,
 	}
 }
 

@@ -60,7 +60,7 @@ func GroupOfMember(m *member.Member) Group {
 	}
 	leader := func() string { return m.Status().LeaderAddr }
 	return Group{
-		Members: m.Addrs, Leader: leader, Cluster: m.ClusterID, Leads: leads,
+		Members: m.Addrs, Leader: leader, Cluster: m.ClusterID, Founding: m.Founding, Leads: leads,
 		Relays: m.Frontend().Relays,
 	}
 }
@@ -124,6 +124,8 @@ func (s *Server) GetMembers(
 	answer := MembersOf(group, s.Scheme)
 	if group.Leader != "" {
 		s.nameFence(answer.Header, fence)
+	} else if group.Founding != 0 {
+		protocol.AddFounding(answer.Header, protocol.Founding(group.Founding))
 	}
 	nameCluster(answer)
 	return answer, nil
@@ -132,9 +134,7 @@ func (s *Server) GetMembers(
 // nameFence gives an answer to GetMembers the leader's fence, and the founding that it belongs to.
 func (s *Server) nameFence(h *pdpb.ResponseHeader, fence leadership.Fence) {
 	protocol.SetFence(h, fence)
-	if origin, _ := leadership.OriginIn(s.Member.State().Records); origin.Founding != 0 {
-		protocol.AddFounding(h, protocol.Founding(origin.Founding))
-	}
+	protocol.AddFounding(h, protocol.Founding(leadership.FoundingIn(s.Member.State().Records)))
 }
 
 // MembersOf describes a group in PD's terms.

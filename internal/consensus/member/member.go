@@ -471,6 +471,9 @@ func (m *Member) Status() Status { return m.published.Load().status }
 // ClusterID is zero until the group has formed.
 func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
 
+// Founding tells the cluster from others with its ID. It is zero until the group has formed.
+func (m *Member) Founding() uint64 { return m.published.Load().status.Founding }
+
 // State is the log as applied here, which on a follower may lag. It must not be changed by the
 // caller.
 func (m *Member) State() leadership.State { return m.published.Load().state }

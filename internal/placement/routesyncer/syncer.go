@@ -36,8 +36,8 @@ const (
 
 // Group is the consensus group, as this member knows it.
 type Group struct {
-	// ClusterID is 0 until the group has formed.
-	ClusterID uint64
+	// ClusterID and Founding are 0 until the group has formed.
+	ClusterID, Founding uint64
 	// Self is this member's address. Votes has every member's address, with true for a voter.
 	Self  string
 	Votes map[string]bool

@@ -25,6 +25,7 @@ import (
 type idleMember struct{}
 
 func (idleMember) ServingState() *quorum.ServingState   { return new(quorum.ServingState) }
+func (idleMember) Founding() uint64                     { return 1 }
 func (idleMember) ClusterID() uint64                    { return 1 }
 func (idleMember) Addrs() []string                      { return nil }
 func (idleMember) PollsOverdue()                        {}

@@ -249,6 +249,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsAddresses {
 			s.Addresses = fe.otherAddresses()
 		}
+		if s.WantsFounding {
+			s.Founding = fe.Founding()
+		}
 		if s.WantsZones {
 			s.Features |= fastlane.FeatureZones
 		}

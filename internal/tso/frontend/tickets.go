@@ -138,7 +138,9 @@ func (t *tickets) offer(cluster uint64) fastlane.Terms {
 		features |= fastlane.FeatureFeed
 	}
 	version := t.notices.version.Load()
-	return fastlane.Terms{Cluster: cluster, Features: features, Revocations: version}
+	return fastlane.Terms{
+		Cluster: cluster, Founding: fe.Founding(), Features: features, Revocations: version,
+	}
 }
 
 // Add implements ticketed.Host.

@@ -14,4 +14,7 @@ func TestAHastyChoiceOfAClusterIsCaught(t *testing.T) {
 	caught("TestTheChoiceDepends", "chose cluster", "if slices.Contains(named, addr) {",
 		"if slices.Contains(named, addr) || true {")
 	caught("TestTheChoiceDepends", "chose cluster", "2*own > len", "2*own >= len")
+	caught("TestTheSeedsChooseAmong", "chose cluster", "identity{cluster, founding}, unproven",
+		"identity{cluster, 0}, unproven")
+	caught("TestTheSeedsChooseAmong", "chose cluster 0", "&& v.founding == 0 {", "&& false {")
 }

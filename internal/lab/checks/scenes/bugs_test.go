@@ -13,3 +13,7 @@ func TestAdminClientBesideCutLeader(t *testing.T) {
 func TestRoutesBehindOnlyARelay(t *testing.T) {
 	play(t, "routes-behind-only-a-relay", 1)
 }
+
+func TestGatewayTakesOtherFounding(t *testing.T) {
+	play(t, "gateway-takes-other-founding", 1)
+}
