@@ -4,7 +4,8 @@
 Release 0.3.0 logged that lead only at a founding, lowered it on the leader's clock alone, and added it in only three places.
 
 **The choice.** The leader logs the lead with its ceilings, whatever caused it, by what most clocks say. Floors read wall clocks through one function, `Lead.AddedTo`.
-All of it is in package `leadership`, so the simulator runs it. There is no new format level: the records are ones that 0.3.0 reads or carries along.
+All of it is in package `leadership`, so the simulator runs it. There is no new format level: the records are ones that 0.3.0 carries along.
+At first the lead went into the record that 0.3.0 reads, [which was a mistake](bugs/rollback-throws-time-ahead.md).
 
 **The result.** `TestLeadStorms` draws a cause of a lead, wrong clocks on minorities and majorities, and then puts every disk back. On 917675b2, 31 of 60 seeds repeated timestamps.
 Now none does. [`spec/lead.pml`](../spec/lead.pml) has the rules in every order. The bugs were [moved-in-lead-forgotten](bugs/moved-in-lead-forgotten.md),
@@ -24,7 +25,7 @@ When most clocks step back by an hour, either they were fast or they are now slo
 | Raise it at once, and limit what it adds to an hour past both the clock and the log | Any lead is covered for disks under an hour old, and any age for leads under an hour. | Chosen. |
 
 The first version stopped there, and `TestResumeStorms` failed in 6 seeds of 10, with timestamps 7 to 17 s ahead. It changes the members' slow clocks at each power cut, beside right keepers.
-The test was right, since the cluster had the evidence. So the lead over the keepers' clocks has a record too, and the members' counts only as far as that one or the founding bears it out.
+The test was right, since the cluster had the evidence. So the lead over the keepers' clocks has a record too, and the members' counts only as far as that one, or [what is left of the founding's](bugs/founding-lead-overrules-keepers.md), bears it out.
 One record for both was a wrong guess: slow members would have put right keepers ahead.
 
 ## A member's own kept time
@@ -64,6 +65,6 @@ A restore by the roll adds it too, since an earlier restore may have heard no ke
 
 - **Disks from before the clocks were set right, or before they became fast.** Let the disks be saved under right clocks, the group leap an hour ahead at a later power cut, and the clocks be set right.
   Put back, the disks and clocks are bit for bit those of a plain power cut. Only a floor that is always an hour ahead would cover it, and then the next one would need two. Keepers that are not put back do cover it.
-- **Two restores without a roll, the first from a backup with a lead that no founding gave.** The second backup knows nothing of it. `--off-by` asks the operator to add it.
+- **Two restores without a roll, the first from a backup with a lead that no founding gave.** The second backup knows nothing of it. `--off-by` asks the operator to add it, but takes that time [only once it has passed](bugs/slow-clock-backup-sends-time-back.md).
 
 [The promises](../docs/promises.md#what-cannot-be-detected) now say so.

@@ -52,7 +52,8 @@ func (s Survey) weighOffBy(
 	case aheadMillis > maxAheadMillis:
 		p.missing.ask("--off-by says %s, but the wall clocks say only %s: check its time zone, "+
 			"and that it has passed. If it is right, set the clocks of the members' machines and "+
-			"of the storage nodes", formatMillis(s.OffByMillis), formatMillis(p.wallMillis))
+			"of the storage nodes. If you have added a lead to it, wait until it has passed, and "+
+			"give it again", formatMillis(s.OffByMillis), formatMillis(p.wallMillis))
 	case p.wallMillis-max(p.earlierWallMillis, offByMillis, storedMillis) > maxAheadMillis:
 		// Nothing bears the later clocks out. If they are wrong, time would move ahead for good.
 		// If the old group went by them, the earlier ones would send it back.
@@ -69,6 +70,16 @@ func (s Survey) weighOffBy(
 	}
 	p.missing.NeedsTime = true
 	return clockMillis, 0
+}
+
+// noteLead tells of a lead that other backups may lack, and that only the operator can carry over.
+func (p *Plan) noteLead(state leadership.State) {
+	millis := state.Lead().AddedTo(p.wallMillis) - state.FirstLead().AddedTo(p.wallMillis)
+	if millis > marginMillis {
+		p.caveat("The old group's time was ahead of its clocks, or those were slow, so new "+
+			"timestamps begin %v ahead. If you restore another backup, add that to --off-by.",
+			(time.Duration(millis) * time.Millisecond).Round(time.Second))
+	}
 }
 
 // latestStored returns the latest time at which the old group is known to have run, and what shows

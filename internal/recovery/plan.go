@@ -325,6 +325,7 @@ func (s Survey) plan(
 		var untilOffBy time.Duration
 		clockMillis = max(clockMillis, withLeads(state, wallMillis))
 		clockMillis, untilOffBy = s.weighOffBy(&p, clockMillis, state.FirstLead())
+		p.noteLead(state)
 		p.Wait += untilOffBy + guessWait
 		clockMillis += guessWait.Milliseconds()
 	}

@@ -95,6 +95,10 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [moved-in-lead-forgotten](moved-in-lead-forgotten.md): one fast clock deleted the record of the group's lead.
 - [once-fast-clocks-send-time-back](once-fast-clocks-send-time-back.md): old disks repeated timestamps long after the clocks were set right.
 - [right-keepers-do-not-count](right-keepers-do-not-count.md): old disks repeated timestamps although every keeper's clock was right.
+- [slow-clock-beside-cut-repeats-time](slow-clock-beside-cut-repeats-time.md): old disks repeated timestamps beside one slow clock and one cut link.
+- [rollback-throws-time-ahead](rollback-throws-time-ahead.md): after a rollback, release 0.3.0 moved time 30 days ahead.
+- [founding-lead-overrules-keepers](founding-lead-overrules-keepers.md): a founding's lead that was long gone let slow members move time ahead.
+- [cut-members-throw-time-ahead](cut-members-throw-time-ahead.md): members that were cut off bring back a lead that was shed.
 
 ## `recover` and `restore`
 
@@ -204,6 +208,8 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [newcomers-backup-turns-nodes-away](newcomers-backup-turns-nodes-away.md): a restore from an early backup refused every sound node.
 - [refused-keepers-vouch-for-old-roll](refused-keepers-vouch-for-old-roll.md): a second restore believed keepers that the first had bypassed.
 - [restore-lowers-high-ids](restore-lowers-high-ids.md): IDs that were ahead of their floor went back after a restore.
+- [logged-id-lead-lowers-later-ids](logged-id-lead-lowers-later-ids.md): a quick second restore, of an earlier backup, began with lower IDs.
+- [slow-clock-backup-sends-time-back](slow-clock-backup-sends-time-back.md): a second restore without a roll can undo the false lead of the first.
 - [restore-lowers-safe-point](restore-lowers-safe-point.md): the safe point went back after a restore that heard every keeper.
 - [restore-takes-other-founding](restore-takes-other-founding.md): a rehearsal's backup passed for the real cluster's.
 - [restore-turns-written-node-away](restore-turns-written-node-away.md): one recent write had a sound node refused for good.

@@ -23,8 +23,11 @@ import (
 const (
 	// LeadKey and keepersLeadKey are the keys of the milliseconds by which the group's clock is
 	// ahead of the members' wall clocks, and of the keepers'. They are missing if it is not.
-	LeadKey        = "founding/lead-ms"
+	LeadKey        = "clock/lead-ms"
 	keepersLeadKey = "clock/keepers-lead-ms"
+	// FoundingLeadKey is the key of what is left of the founding's lead over the members' clocks.
+	// Release 0.3.0 adds that to them without a limit or the keepers' word, so it never rises.
+	FoundingLeadKey = "founding/lead-ms"
 	// leadStepMillis is the least change that is logged. A reading can be half as old.
 	leadStepMillis = 1000
 	// A lead that nobody measures fades by 1 ms in fadeDivisor, or by an hour in 208 days, so that
@@ -41,15 +44,18 @@ const (
 type Lead struct{ millis, atMillis int64 }
 
 // Lead is that over the members' wall clocks. Where keepers have clocks too, it counts only as far
-// as they or the founding bear it out. The rest says that the members' clocks were slow.
+// as they, or what is left of the founding's, bear it out. The rest says that the members' clocks
+// were slow.
 func (s *State) Lead() Lead {
-	millis := s.number(LeadKey)
+	millis := s.membersLead()
 	if millis > 0 && s.Records[HorizonKey] != nil {
-		firstMillis := s.FirstLead().AddedTo(s.ClockMillis) - s.ClockMillis
-		millis = min(millis, max(s.number(keepersLeadKey), firstMillis))
+		millis = min(millis, max(s.number(keepersLeadKey), s.number(FoundingLeadKey)))
 	}
 	return Lead{millis, s.ClockMillis}
 }
+
+// membersLead allows for a log of release 0.3.0, which has only the founding's record.
+func (s *State) membersLead() int64 { return max(s.number(LeadKey), s.number(FoundingLeadKey)) }
 
 // KeepersLead is that over the wall clocks of the roll's keepers.
 func (s *State) KeepersLead() Lead { return Lead{s.number(keepersLeadKey), s.ClockMillis} }
@@ -82,6 +88,7 @@ func (l Lead) addedToEach(walls []int64) (shifted []int64) {
 func (s State) WithLead(millis int64) State {
 	return s.withRecords(map[string][]byte{
 		LeadKey: encodeLead(millis), keepersLeadKey: encodeLead(millis),
+		FoundingLeadKey: encodeLead(min(millis, s.FirstLead().millis)),
 	})
 }
 
@@ -113,7 +120,7 @@ func (m leadMeter) measure(
 	switch logged := s.number(key); {
 	case !isKnown:
 		// The record stands.
-	case least > logged+leadStepMillis:
+	case least > logged+leadStepMillis && key != FoundingLeadKey:
 		m[key] = encodeLead(least)
 	case logged != 0 && most < max(logged-leadStepMillis, leadStepMillis):
 		m[key] = encodeLead(most)
@@ -122,6 +129,9 @@ func (m leadMeter) measure(
 
 // measureIDs notes a leap of the IDs, as when storage nodes have reported another coordinator's.
 func (m leadMeter) measureIDs(s *State) {
+	if s.isUnproven() {
+		return // The IDs may have the floor of a time that has yet to come (Floors).
+	}
 	floor := IDFloorAt(s.ClockMillis)
 	if s.IDs > floor+idLeadStep && s.IDs-floor > s.IDLead()+idLeadStep {
 		m[idLeadKey] = encode(s.IDs - floor)
@@ -135,7 +145,7 @@ func (s *State) latestMillis(walls []int64) int64 {
 		return 0
 	}
 	// The keepers' word is what is in question, so here they deny no lead.
-	walls = Lead{s.number(LeadKey), s.ClockMillis}.addedToEach(walls)
+	walls = Lead{s.membersLead(), s.ClockMillis}.addedToEach(walls)
 	slices.Sort(walls)
 	if walls[len(walls)/2] < s.ClockMillis-FloorMarginMillis {
 		return s.ClockMillis + oracle.AbsurdStepMillis

@@ -35,17 +35,34 @@ func (n *Node) holdLoneClockBack(walls []int64) []int64 {
 // resumeClock sets the clock for a term that is about to open.
 func (n *Node) resumeClock(walls []int64) {
 	walls = n.state.Lead().addedToEach(walls)
-	if len(walls) != 1 || n.horizon.current() == nil {
-		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.peers.wallMajority(len(walls)))
-		return
-	}
 	// A regrouping's term is a floor from the clocks of all who took part.
 	agreedMillis := int64(n.state.RegroupTerm) - FloorMarginMillis
 	if !n.regrouped || len(n.state.Participants) == 1 {
 		agreedMillis = 0
 	}
+	if len(walls) != 1 || n.horizon.current() == nil {
+		majority := n.peers.wallMajority(len(walls))
+		if majorityOf(len(n.state.Participants)) >= majority {
+			raiseSlowWalls(walls, majority, agreedMillis)
+		}
+		n.clock.Resume(n.Now, n.state.ClockMillis, walls, majority)
+		return
+	}
 	n.clock.Resume(n.Now, max(n.state.ClockMillis, agreedMillis), nil, 1)
 	n.lone.doubtedMillis += n.clock.Doubt(n.Now, walls[0])
+}
+
+// raiseSlowWalls is for a leader that may not hear every clock that has agreed on a time. It counts
+// them as having reached that time, unless a majority of those that it hears has not.
+func raiseSlowWalls(walls []int64, majority int, agreedMillis int64) {
+	if len(walls) < majority {
+		return
+	}
+	slices.Sort(walls)
+	agreedMillis = min(agreedMillis, walls[majority-1])
+	for i := range walls {
+		walls[i] = max(walls[i], agreedMillis)
+	}
 }
 
 // steerClock corrects the clock by the wall clocks that have been heard lately.
@@ -57,6 +74,7 @@ func (n *Node) steerClock(walls []int64) {
 	leadMillis := n.state.Lead().AddedTo(n.WallMillis) - n.WallMillis
 	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), majority, leadMillis)
 	n.leading.leads.measure(&n.state, LeadKey, n.clock, n.Time, walls, majority)
+	n.leading.leads.measure(&n.state, FoundingLeadKey, n.clock, n.Time, walls, majority)
 	if len(walls) >= majority {
 		n.clock.NoteOwnWall(n.Now, n.WallMillis)
 	}

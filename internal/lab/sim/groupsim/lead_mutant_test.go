@@ -15,10 +15,18 @@ func TestEachRuleOfTheLeadIsNeeded(t *testing.T) {
 		planGo  = "internal/recovery/plan.go"
 	)
 	for name, c := range map[string]struct{ file, old, new, by, says string }{
-		"the lead never rises": {leadGo, "case least > logged+leadStepMillis:",
-			"case least < -1<<60:", "TestClocksThatWereOnceFast", "P1"},
-		"one clock lowers the lead": {loneGo, "n.Time, walls, majority)",
-			"n.Time, []int64{n.WallMillis}, 1)", "TestOneWrongClockDoesNotChange", "P1"},
+		"the lead never rises": {leadGo, "case least > logged+leadStepMillis &&",
+			"case least < -1<<60 &&", "TestClocksThatWereOnceFast", "P1"},
+		"one clock lowers the lead": {leadGo, "clock.Lead(t.Now, walls, majority)",
+			"clock.Lead(t.Now, []int64{t.WallMillis}, 1)", "TestOneWrongClockDoesNotChange", "P1"},
+		"the founding's record rises": {leadGo, " && key != FoundingLeadKey", "",
+			"TestTheFoundingsRecordOnlyFalls", "after one of"},
+		"a founding's lead stays": {leadGo, "(keepersLeadKey), s.number(FoundingLeadKey))",
+			"(keepersLeadKey), s.FirstLead().millis)", "TestAFoundingsLeadThat", "ahead, and not"},
+		"unheard clocks do not count": {loneGo, "raiseSlowWalls(walls, majority, agreedMillis)",
+			"raiseSlowWalls(walls, majority, 0)", "TestOneWrongClockBesideACut", "P1"},
+		"a wait is a lead of IDs": {leadGo, "if s.isUnproven() {", "if false {",
+			"TestAWaitForTheKeepers", "IDs have a lead"},
 		"a false lead has no limit": {leadGo, "0), limitMillis)", "0), 2*limitMillis)",
 			"TestSlowClocksThrow", "ahead, and not"},
 		"a lead never fades": {leadGo, "l.millis-fadedMillis", "l.millis-0*fadedMillis",

@@ -267,21 +267,28 @@ func TestARestoreByTheRollAddsNoAgeToHighIDs(t *testing.T) {
 
 // A backup from before the roll is restored while the keepers are off. So that generation has the
 // first lead and no horizon, and the next restore finds a roll that seems to bound everything.
+// It vouches only for a backup that has a roll.
 func TestARestoreByAnAbandonedRollAllowsForTheFirstLead(t *testing.T) {
-	playAhead(t, func(s scene) {
-		backup := s.Leader().node.State()
-		s.keepRoll(3)
-		setDown(true, s.keepers...)
-		s.restoreWithoutRoll(backup)
-		s.Run(time.Minute)
-		s.loseMembers()
-		setDown(false, s.keepers...)
-		s.restartKeepers()
-		if err := s.restoreByRoll(s.Members[0], backup); err != nil {
-			t.Fatal(err)
-		}
-		s.resumeAfterPowerCut()
-	})
+	for _, hasRoll := range []bool{false, true} {
+		playAhead(t, func(s scene) {
+			early := s.Leader().node.State()
+			s.keepRoll(3)
+			backup := early
+			if hasRoll {
+				backup = s.Leader().node.State()
+			}
+			setDown(true, s.keepers...)
+			s.restoreWithoutRoll(early)
+			s.Run(time.Minute)
+			s.loseMembers()
+			setDown(false, s.keepers...)
+			s.restartKeepers()
+			if err := s.restoreByRoll(s.Members[0], backup); err != nil {
+				t.Fatal(err)
+			}
+			s.resumeAfterPowerCut()
+		})
+	}
 }
 
 // The keepers' clocks are read only when the roll is renewed, so their logged lead is still false.

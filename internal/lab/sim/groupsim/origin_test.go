@@ -116,6 +116,7 @@ func TestALaterBackupIsRestoredAboveAnEarlierOnesLead(t *testing.T) {
 		late := a.node.State()
 		late.Records = maps.Clone(late.Records)
 		delete(late.Records, leadership.LeadKey) // The leader's next ceiling may have yet to do so.
+		delete(late.Records, leadership.FoundingLeadKey)
 		for _, backup := range []leadership.State{early, late} {
 			for _, m := range s.Members {
 				m.PutBackDisk(leadership.Log{})
