@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/nodekit/protocol"
 )
 
@@ -110,6 +111,52 @@ func TestARemovedNodeWithAReplicaDoesNotRetire(t *testing.T) {
 	if h.id() != id || h.count(func(*replica) bool { return true }) != 1 {
 		t.Errorf("node %d has not returned with its replica", id)
 	}
+}
+
+// Otherwise it would vouch for its last roll, although the group has gone on without that.
+func TestANodeTellsARecoveryOfItsRemoval(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for name, remove := range map[string]func(*host){
+		"while it runs": func(h *host) { h.remove() },
+		"while it joins": func(h *host) {
+			id := h.id()
+			h.stop()
+			h.mayBeRemoved.Store(true)
+			h.drained.Store(id, true)
+			h.launch()
+			h.await("the removed node exits", h.endedAsRemoved.Load)
+			h.stop()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newCluster(t, 3, 1).hosts[2]
+			id := h.id()
+			remove(h)
+			h.disk = h.saveDisk()
+			if !h.tellsOfRemoval() {
+				t.Error("the disk does not tell of the removal")
+			}
+			h.drained.Delete(id)
+			h.start()
+			h.stop()
+			if h.tellsOfRemoval() {
+				t.Error("the disk tells of a removal that a restore has undone")
+			}
+		})
+	}
+}
+
+// tellsOfRemoval reads the disk of a node that is stopped.
+func (h *host) tellsOfRemoval() bool {
+	d, err := engine.OpenIf(h.disk, h.disk.PathJoin("data", currentDir),
+		h.running.Load().checkFormat, engine.ExitProcess)
+	h.must(err)
+	defer d.Close()
+	found, err := (&recoveryReader{db: d.DB}).read()
+	h.must(err)
+	return found.IsRemoved
 }
 
 // After a restore from before the rebuild, no other node may be able to tell of it.

@@ -215,7 +215,12 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.marker = nil
 	defer s.closeMarkers()
 	st, err := s.join(ctx, d)
-	if err != nil {
+	if errors.Is(err, coord.ErrRemoved) {
+		return errors.Join(err, noteRemoved(d, true))
+	} else if err != nil {
+		return err
+	}
+	if err := noteRemoved(d, false); err != nil {
 		return err
 	}
 	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node, Cluster: st.who.Cluster})
@@ -269,7 +274,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		isRemoved = n.release()
 	}
 	if isRemoved {
+		err := noteRemoved(d, true)
 		n.retire()
+		return errors.Join(context.Cause(ctx), err)
 	}
 	return context.Cause(ctx)
 }

@@ -38,6 +38,7 @@ const (
 	KeyMuster      = 'g' // the protocol.Muster of the last rebuild, as JSON
 	KeyChain       = 'N' // the notary.Chain
 	KeyStanding    = 'S' // the notary.Standing, as JSON
+	KeyRemoved     = 'R' // present if a leader has refused it for good, and none took it in since
 
 	// This is followed by the number of a batch. See damage.go.
 	keyLink = 'h' // present for the latest batch, and for 0
