@@ -32,6 +32,22 @@ func TestARollThatALaterGenerationHasAbandonedBoundsNothing(t *testing.T) {
 	}
 }
 
+// A group that began from a backup without a roll has reached only one keeper.
+func TestOneWitnessOfALaterGenerationHasTheOperatorAskedForTheDisks(t *testing.T) {
+	k := newKeepers(t)
+	k.MembersLost = nil
+	k.Nodes["2"].Fence.Generation = k.roll.Version.Fence.Generation + 1
+	_, err := k.Restoration(backup, members, now)
+	missing, _ := errors.AsType[*MissingFactsError](err)
+	if missing == nil || len(missing.MembersLost) != 4 {
+		t.Fatalf("the operator is not asked for the members' disks: %v", err)
+	}
+	k.MembersLost = missing.MembersLost
+	if p, err := k.Restoration(backup, members, now); err != nil || !p.IsBounded {
+		t.Errorf("one certificate's word has set the horizon aside: %v", err)
+	}
+}
+
 func TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord(t *testing.T) {
 	withoutRoll := backup
 	withoutRoll.Records = nil

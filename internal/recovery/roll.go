@@ -197,6 +197,9 @@ type rollCall struct {
 	needsNames bool
 	// mayBeBypassed says that a group may have served which this roll does not bind.
 	mayBeBypassed bool
+	// isDisputed says that a node has told a restore of a generation which this roll does not bind.
+	// One certificate's word may not move time, but it can have the operator asked for more.
+	isDisputed bool
 	// unbelieved says, for each keeper that has answered in vain, why that was and what to do.
 	unbelieved map[uint64]string
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
@@ -329,6 +332,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	c.IsConclusive = c.IsConclusive && isAnyKept
 	c.IsConclusive = c.IsConclusive && !s.isAbandoned(c.newest, source)
 	c.mayBeBypassed = s.mayBeBypassed(source, *state, counted)
+	c.isDisputed = s.isRestore && len(s.witnessesAfter(lastBound(c.newest, source), source)) > 0
 	return c, nil
 }
 
@@ -371,23 +375,35 @@ func (s Survey) isNodeOf(state leadership.State, addr string) bool {
 // nothing. Such a generation shows in the recovery's source, or in the fences that nodes have
 // obeyed. One certificate among several is not believed, since a thief could then move time.
 func (s Survey) isAbandoned(r roll.Roll, source leadership.State) bool {
-	lastBound := r.Version.Fence.Generation
-	if _, hasRoll := roll.LedgerIn(source.Records); hasRoll {
-		lastBound = max(lastBound, source.Generation)
-	}
 	holders := map[string]bool{}
+	for addr, n := range s.Nodes {
+		if n != nil && n.Cluster == source.Cluster {
+			holders[s.Holders[addr]] = true
+		}
+	}
+	bound := lastBound(r, source)
+	witnesses := s.witnessesAfter(bound, source)
+	return source.Generation > bound || len(witnesses) > 1 ||
+		(len(witnesses) == 1 && len(holders) == 1)
+}
+
+// lastBound is the latest generation that is known to need a roll's keepers.
+func lastBound(r roll.Roll, source leadership.State) uint64 {
+	if _, hasRoll := roll.LedgerIn(source.Records); hasRoll {
+		return max(r.Version.Fence.Generation, source.Generation)
+	}
+	return r.Version.Fence.Generation
+}
+
+// witnessesAfter returns the names under which the source's nodes tell of a later generation.
+func (s Survey) witnessesAfter(generation uint64, source leadership.State) map[string]bool {
 	witnesses := map[string]bool{}
 	for addr, n := range s.Nodes {
-		if n == nil || n.Cluster != source.Cluster {
-			continue
-		}
-		holders[s.Holders[addr]] = true
-		if n.Fence.Generation > lastBound {
+		if n != nil && n.Cluster == source.Cluster && n.Fence.Generation > generation {
 			witnesses[s.Holders[addr]] = true
 		}
 	}
-	return source.Generation > lastBound || len(witnesses) > 1 ||
-		(len(witnesses) == 1 && len(holders) == 1)
+	return witnesses
 }
 
 // isBeyond says whether a roll was published after the last entry of a log.

@@ -114,7 +114,7 @@ func (s Survey) checkSwitchedOff(
 	if len(names) > 0 {
 		p.missing.SwitchedOff = slices.Concat(s.SwitchedOff, names)
 	}
-	if !c.missesNoRoll() {
+	if !c.missesNoRoll() || c.isDisputed {
 		s.askForMembersDisks(p, members, state.Cluster)
 	}
 	// A keeper that is off stores no promise, and may come back. Unless most have promised, the
