@@ -171,3 +171,13 @@ func TestBenchRestartRepeatsLookups(t *testing.T) {
 	knownbug.Expect(t, "bench-restart-repeats-lookups", "errors are still counted")
 	play(t, "bench-restart-repeats-lookups", maxPlays)
 }
+
+func TestNewerBackupHidesBypassingGroup(t *testing.T) {
+	knownbug.Expect(t, "newer-backup-hides-bypassing-group", "both groups serve")
+	play(t, "newer-backup-hides-bypassing-group", maxPlays)
+}
+
+func TestUntoldKeepersVouchForOldRoll(t *testing.T) {
+	knownbug.Expect(t, "untold-keepers-vouch-for-old-roll", "both groups serve")
+	play(t, "untold-keepers-vouch-for-old-roll", maxPlays)
+}
