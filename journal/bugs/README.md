@@ -206,6 +206,9 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [lost-members-serve-again](lost-members-serve-again.md): members that were called lost start again, and two groups give timestamps.
 - [member-of-other-founding-takes-over](member-of-other-founding-takes-over.md): one rehearsal's directory replaced the whole group's log.
 - [newcomers-backup-turns-nodes-away](newcomers-backup-turns-nodes-away.md): a restore from an early backup refused every sound node.
+- [newer-backup-hides-bypassing-group](newer-backup-hides-bypassing-group.md): a restore from a newer backup does not ask about a group that began from an older one.
+- [removed-nodes-vouch-for-old-roll](removed-nodes-vouch-for-old-roll.md): a restore believed storage nodes that knew of their removal.
+- [untold-keepers-vouch-for-old-roll](untold-keepers-vouch-for-old-roll.md): a restore believes keepers that were all removed while they were off.
 - [refused-keepers-vouch-for-old-roll](refused-keepers-vouch-for-old-roll.md): a second restore believed keepers that the first had bypassed.
 - [restore-lowers-high-ids](restore-lowers-high-ids.md): IDs that were ahead of their floor went back after a restore.
 - [logged-id-lead-lowers-later-ids](logged-id-lead-lowers-later-ids.md): a quick second restore, of an earlier backup, began with lower IDs.

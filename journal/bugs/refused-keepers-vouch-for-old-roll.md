@@ -25,8 +25,9 @@ with no more flags. But the keepers would show the same if one more restore had 
 
 **Cost.** A restore from a backup without a roll always asks for the members' disks and the time, goes by the clocks, and holds deletions. Take a backup once the roll has begun.
 
-**What is left.** The first restore may use a backup without a roll and reach no keeper, while the second uses a later one that has a roll. No machine in reach then has any evidence.
-The same holds for removed keepers that first start again after the members are lost. A `meridian-store` does not tell a recovery of its removal.
+**What is left.** The first restore may use a backup without a roll and reach no keeper, while the second uses [a later one](newer-backup-hides-bypassing-group.md) that has a roll.
+No machine in reach then has any evidence. The same holds for [removed keepers](untold-keepers-vouch-for-old-roll.md) that first start again after the members are lost. A
+`meridian-store` did not tell a recovery of its removal, which [was fixed later](removed-nodes-vouch-for-old-roll.md).
 
 **Tests.** `TestKeepersCannotVouchForABackupThatHasNoRoll`, `TestAKeeperThatIsRefusedTellsARecoveryOfThatGeneration` and `TestKeepersThatKnowOfTheirRemovalVouchForNoRoll` each failed
 before. `TestARollThatAGroupMayHaveBypassedNeedsTheOperatorsWord` has two mutants, and `TestABackupJustAfterTheThirdKeeperHasTheRoll` shows the wait.
