@@ -39,14 +39,14 @@ since that directory may be old or copied. Nothing changes on the path of a time
 ## What remains
 
 A cluster is believed about its addresses. If another cluster once had most of a gateway's addresses, still names them, and alone
-answers, it is taken. And under TLS a relay's vote still yields to a member's, so that a stolen relay cannot make a tie. A gateway that
+answers, it is taken. And under TLS members [break a tie with relays](bugs/stranger-member-outvotes-relays.md), so that a stolen relay cannot make one. A gateway that
 is given only one relay of its own and another cluster's member, of the same authority, therefore takes that one.
 
 A vote also [names the founding](bugs/gateway-takes-other-founding.md), since two clusters can have one ID. If a server of 0.3.0
 votes before the choice, the process goes by the ID alone until it restarts.
 
 Package nodekit has a shorter form of the rule for a node's first join, since it cannot import the client. It counts only the
-present members, as they are spelled.
+present members, and does not resolve their names.
 
 ## The judge
 

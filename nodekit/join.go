@@ -172,7 +172,9 @@ func onlyMembers(given *tls.Config) *tls.Config {
 func (c Config) awaitCluster(ctx context.Context) (uint64, protocol.Founding, error) {
 	for tries := 0; ; tries++ {
 		answers, failure := c.askForClusters(ctx)
-		cluster, err := chooseCluster(c.Coordinators, answers)
+		cluster, err := chooseCluster(c.Coordinators, answers, func(addr string) []string {
+			return resolve(ctx, addr)
+		})
 		if cluster != 0 || err != nil {
 			return cluster, foundingAmong(answers), err
 		}
@@ -198,7 +200,9 @@ func foundingAmong(answers []*pdpb.GetMembersResponse) (first protocol.Founding)
 // chooseCluster takes the answer from each address, which is nil if none has named a cluster. It
 // returns zero until a cluster has answered at most addresses, or lists the rest of those as its
 // members'. While the node's own cluster is down, another may be the only one to answer.
-func chooseCluster(addrs []string, answers []*pdpb.GetMembersResponse) (uint64, error) {
+func chooseCluster(
+	addrs []string, answers []*pdpb.GetMembersResponse, targetsOf func(addr string) []string,
+) (uint64, error) {
 	var cluster uint64
 	var foundAt string
 	isOwn := map[string]bool{}
@@ -221,11 +225,26 @@ func chooseCluster(addrs []string, answers []*pdpb.GetMembersResponse) (uint64, 
 			}
 		}
 	}
-	own := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !isOwn[addr] })
+	isListed := func(addr string) bool { return isOwn[addr] }
+	own := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+		return !isOwn[addr] && (cluster == 0 || !slices.ContainsFunc(targetsOf(addr), isListed))
+	})
 	if 2*len(own) <= len(addrs) {
 		return 0, nil
 	}
 	return cluster, nil
+}
+
+// resolve returns the addresses that a host:port stands for, or none if the lookup fails.
+func resolve(ctx context.Context, addr string) (targets []string) {
+	ctx, cancel := context.WithTimeout(ctx, coord.CallTimeout)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(addr)
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host)
+	for _, ip := range ips {
+		targets = append(targets, net.JoinHostPort(ip, port))
+	}
+	return targets
 }
 
 // askForClusters returns the answer from each address, and why some have named no cluster.

@@ -9,13 +9,16 @@ import (
 )
 
 func TestANewNodeJoinsOnlyAClusterThatHasMostOfItsAddresses(t *testing.T) {
-	for listed, want := range map[string]uint64{"http://b:1": 7, "http://elsewhere:1": 0} {
+	targetsOf := func(addr string) []string { return []string{"ip-of-" + addr} }
+	for listed, want := range map[string]uint64{
+		"http://b:1": 7, "http://ip-of-b:1": 7, "http://elsewhere:1": 0,
+	} {
 		answer := &pdpb.GetMembersResponse{
 			Header:  &pdpb.ResponseHeader{ClusterId: 7},
 			Members: []*pdpb.Member{{ClientUrls: []string{listed}}},
 		}
 		answers := []*pdpb.GetMembersResponse{answer, nil, nil}
-		got, err := chooseCluster([]string{"a:1", "b:1", "c:1"}, answers)
+		got, err := chooseCluster([]string{"a:1", "b:1", "c:1"}, answers, targetsOf)
 		if got != want || err != nil {
 			t.Errorf("if the only answer lists %s, the node joins cluster %d: %v", listed, got, err)
 		}
@@ -30,7 +33,8 @@ func TestANewNodeJoinsNeitherOfTwoFoundings(t *testing.T) {
 			protocol.AddFounding(header, founding)
 			answers = append(answers, &pdpb.GetMembersResponse{Header: header})
 		}
-		if _, err := chooseCluster([]string{"a:1", "b:1"}, answers); (err != nil) != isRefused {
+		_, err := chooseCluster([]string{"a:1", "b:1"}, answers, nil)
+		if (err != nil) != isRefused {
 			t.Errorf("the verdict on foundings 10 and %d is %v", second, err)
 		}
 	}

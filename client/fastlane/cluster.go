@@ -127,13 +127,13 @@ func (c *ClusterChoice) note(addr string, v vote) (isSeed bool) {
 		return isSeed
 	}
 	c.seeds[addr] = v
-	for cluster, count := range c.votes() {
-		if 2*count > len(c.seeds) {
+	all, members := c.tally()
+	for cluster, count := range all {
+		// All have voted, and only relays contradict the members.
+		winsTie := len(c.unheard()) == 0 && len(members) == 1 && members[cluster] > 0
+		if 2*count > len(c.seeds) || (2*count == len(c.seeds) && winsTie) {
 			c.choose(cluster)
 		}
-	}
-	if clusters := slices.Collect(maps.Keys(c.votes())); len(clusters)+len(c.unheard()) == 1 {
-		c.choose(clusters[0]) // All have voted, and at most relays contradict the members.
 	}
 	return true
 }
@@ -176,8 +176,13 @@ func (c *ClusterChoice) canvass(ctx context.Context, ask AskAddresses) {
 	ended := make(chan struct{}, len(voters))
 	for addr, v := range voters {
 		go func() {
-			findAmong(ctx, unheard, ask(ctx, addr, v.cluster), func(named []string) {
-				c.weighNamed(v.identity, named)
+			named := ask(ctx, addr, v.cluster)
+			findAmong(ctx, append([]string{addr}, unheard...), named, func(found []string) {
+				// Another cluster's names may stand for this one's members here, but not for it.
+				if !slices.Contains(found, addr) {
+					found = named
+				}
+				c.weighNamed(v.identity, found)
 			})
 			ended <- struct{}{}
 		}()
@@ -241,8 +246,17 @@ func (c *ClusterChoice) countedAs(id identity) identity {
 // votes counts the seeds of each cluster. If members and relays disagree, it counts only members,
 // so that a relay that lies cannot keep a gateway from starting.
 func (c *ClusterChoice) votes() map[identity]int {
-	all := map[identity]int{}
-	members := map[identity]int{}
+	all, members := c.tally()
+	if len(all) > 1 && len(members) > 0 {
+		return members
+	}
+	return all
+}
+
+// tally counts each cluster's seeds, and those of them that are believed.
+func (c *ClusterChoice) tally() (all, members map[identity]int) {
+	all = map[identity]int{}
+	members = map[identity]int{}
 	for _, v := range c.seeds {
 		if v.cluster == 0 {
 			continue
@@ -253,10 +267,7 @@ func (c *ClusterChoice) votes() map[identity]int {
 			members[id]++
 		}
 	}
-	if len(all) > 1 && len(members) > 0 {
-		return members
-	}
-	return all
+	return all, members
 }
 
 // whyUndecided names what each seed has said, and the remedy.
@@ -270,7 +281,7 @@ func (c *ClusterChoice) whyUndecided() error {
 		}
 	}
 	remedy := "leave out those of the other cluster"
-	if len(c.votes()) < 2 {
+	if all, _ := c.tally(); len(all) < 2 {
 		silent := strings.Join(slices.Sorted(slices.Values(c.unheard())), ", ")
 		found = append(found, "nothing has answered at "+silent)
 		remedy = "start those, or list only addresses that answer"

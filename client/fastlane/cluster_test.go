@@ -48,6 +48,12 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 			own, 5 * time.Second,
 		},
 		"a relay cannot make a tie": {[]answer{{0, other, true}, {soon, own, false}}, own, soon},
+		"a member wins only a tie": {
+			[]answer{{0, other, false}, {0, own, true}, {0, other + 1, true}}, 0, 0,
+		},
+		"most relays outvote a member": {
+			[]answer{{0, other, false}, {soon, own, true}, {soon, own, true}}, own, soon,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -93,6 +99,19 @@ func TestASeedIsNamedUnderAnotherNameForItsAddress(t *testing.T) {
 		findAmong(t.Context(), seeds, []string{named}, func(latest []string) { found = latest })
 		if !slices.Equal(found, seeds[:1]) {
 			t.Errorf("%s names %v among %v", named, found, seeds)
+		}
+	}
+}
+
+func TestNamesCountOnlyIfTheyAlsoLeadToTheSeedThatGaveThem(t *testing.T) {
+	for ownName, want := range map[string]uint64{"localhost:3": 7, "localhost:4": 0} {
+		choice := NewClusterChoice([]string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"})
+		ask := func(context.Context, string, uint64) []string {
+			return []string{"localhost:1", "localhost:2", ownName}
+		}
+		err := choice.Vote(t.Context(), "127.0.0.1:3", 7, 0, false, ask)
+		if choice.Chosen() != want {
+			t.Errorf("a seed called %s has cluster %d chosen: %v", ownName, choice.Chosen(), err)
 		}
 	}
 }

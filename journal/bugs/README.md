@@ -576,6 +576,10 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [java-client-dies-of-an-error](java-client-dies-of-an-error.md): a passing lack of heap or files ended the Java client for good.
 - [large-fleet-waits-for-detour](large-fleet-waits-for-detour.md): in a large fleet, a gateway that reaches only a relay waits seconds for routes.
 - [lone-address-picks-other-cluster](lone-address-picks-other-cluster.md): a gateway that reaches only another cluster takes it.
+- [one-name-picks-other-cluster](one-name-picks-other-cluster.md): one stale record behind a name gives some gateways another cluster.
+- [namesake-members-pick-other-cluster](namesake-members-pick-other-cluster.md): a stranger's names stood for the gateway's own members.
+- [stranger-member-outvotes-relays](stranger-member-outvotes-relays.md): one member of another cluster outvoted any number of relays.
+- [kit-join-ignores-names](kit-join-ignores-names.md): a new node on nodekit never joined beside a dead member that it knew by name.
 - [no-route-two-hops-from-leader](no-route-two-hops-from-leader.md): without TLS, a gateway two hops from the leader gets timestamps, and no routes.
 - [python-client-dies-without-files](python-client-dies-without-files.md): a passing lack of files ended the Python client for good.
 - [python-client-hangs-after-interrupt](python-client-hangs-after-interrupt.md): an exception from a signal handler ended the Python client for good.

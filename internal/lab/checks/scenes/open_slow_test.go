@@ -17,6 +17,11 @@ func TestProbesKeepGatewayCollapsed(t *testing.T) {
 	play(t, "probes-keep-gateway-collapsed", maxPlays)
 }
 
+func TestOneNamePicksOtherCluster(t *testing.T) {
+	knownbug.Expect(t, "one-name-picks-other-cluster", "got a timestamp below one")
+	play(t, "one-name-picks-other-cluster", maxPlays)
+}
+
 func TestHotKeyStaysJammed(t *testing.T) {
 	knownbug.Expect(t, "hot-key-stays-jammed", "the account took under a fifth")
 	play(t, "hot-key-stays-jammed", maxPlays)
