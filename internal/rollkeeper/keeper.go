@@ -70,6 +70,8 @@ type Keeper struct {
 	marker *marker
 	// warnedOf is the last leader whose log was found to have lost entries.
 	warnedOf leadership.Fence
+	// triedUntil is how long the last trial write, which succeeded, stands for further ones.
+	triedUntil time.Duration
 }
 
 // New returns a keeper that has no disk yet.
@@ -83,6 +85,7 @@ func (k *Keeper) Use(disk Disk) {
 	defer k.mu.Unlock()
 	k.closeMarker()
 	k.disk = disk
+	k.triedUntil = 0
 	k.storedAt = k.machine.Now()
 }
 
@@ -281,21 +284,34 @@ func (k *Keeper) Kept() (*pdext.KeptRoll, error) {
 // take a promise. The function that it returns waits for the write, and gives its error or "".
 func (k *Keeper) BeginTrial() (failure func() string) {
 	outcome := make(chan error, 1)
-	go func() {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		if k.disk == nil {
-			outcome <- errNotOpen
-			return
-		}
-		outcome <- k.disk.Sync(nil)
-	}()
+	go func() { outcome <- k.tryWriting() }()
 	return func() string {
 		if err := <-outcome; err != nil {
 			return err.Error()
 		}
 		return ""
 	}
+}
+
+// tryWriting lets a success stand for some multiple of the time that it took. So a disk that is too
+// slow for one survey is heard by the next, and surveys do not queue up at it.
+func (k *Keeper) tryWriting() error {
+	const standsTimes = 4
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.disk == nil {
+		return errNotOpen
+	}
+	began := k.machine.Now()
+	if began < k.triedUntil {
+		return nil
+	}
+	if err := k.disk.Sync(nil); err != nil {
+		return err
+	}
+	ended := k.machine.Now()
+	k.triedUntil = ended + min(standsTimes*(ended-began), leadership.RollValidity)
+	return nil
 }
 
 var errNotOpen = errors.New("the disk is not open yet: try again")

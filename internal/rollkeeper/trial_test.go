@@ -3,6 +3,7 @@ package rollkeeper_test
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,33 @@ func TestATrialWriteFindsAFullDisk(t *testing.T) {
 	n.Use(fullDisk{})
 	if failure := n.BeginTrial()(); failure != syscall.ENOSPC.Error() {
 		t.Errorf("a full disk gives %q", failure)
+	}
+}
+
+// slowDisk moves a clock at each sync.
+type slowDisk struct {
+	rollkeeper.Disk
+	now *time.Duration
+}
+
+func (d slowDisk) Sync(rollkeeper.Batch) error {
+	*d.now += 5 * time.Second
+	return nil
+}
+
+func TestASlowTrialWriteStandsForTheNextSurvey(t *testing.T) {
+	n := newNode(t)
+	var now time.Duration
+	n.host.Now = func() time.Duration { return now }
+	n.Use(slowDisk{now: &now})
+	for _, c := range []struct{ pause, takes time.Duration }{
+		{0, 5 * time.Second}, {10 * time.Second, 0}, {time.Minute, 5 * time.Second},
+	} {
+		now += c.pause
+		began := now
+		if failure := n.BeginTrial()(); failure != "" || now-began != c.takes {
+			t.Errorf("after a pause of %v, a trial takes %v (%s)", c.pause, now-began, failure)
+		}
 	}
 }
 

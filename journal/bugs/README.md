@@ -220,6 +220,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [second-init-sends-time-back](second-init-sends-time-back.md): `init` in place of `restore` gave timestamps again.
 - [unsplit-range-moves-in-unvetted](unsplit-range-moves-in-unvetted.md): a database with later data moved in unnoticed.
 - [rollback-to-0-1-1-ends-held-deletions](rollback-to-0-1-1-ends-held-deletions.md): a rollback to 0.1.1 deletes replicas that a restore had promised to keep.
+- [slow-keepers-never-answer-survey](slow-keepers-never-answer-survey.md): keepers with slow disks counted as silent in every survey.
 - [full-keeper-strands-recovery](full-keeper-strands-recovery.md): a keeper that cannot write makes a recovery end the old group, and never begin the new.
 - [recover-counts-member-twice](recover-counts-member-twice.md): `recover` counts a member and its clock once for each spelling of its address.
 - [recovery-takes-mistyped-nodes](recovery-takes-mistyped-nodes.md): a mistyped `--ignore-store` or `--stores` passes without a word.

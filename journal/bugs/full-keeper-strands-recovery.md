@@ -19,7 +19,7 @@ so the group would be stranded just the same. Counting a keeper as silent only o
 three.
 
 **Cost.** Each survey costs each node one sync, which runs beside its search for a leader. A node whose sync takes over 4 s counts as
-silent. A keeper that fails between the survey and its promise still stalls a recovery that needs it, as one that dies then does. A keeper
+silent in [its first survey](slow-keepers-never-answer-survey.md). A keeper that fails between the survey and its promise still stalls a recovery that needs it, as one that dies then does. A keeper
 of 0.3.0 makes no trial write.
 
 **Test.** `TestAKeeperThatCannotWriteCostsNoMoreThanADeadOne` and `TestRollStormsWithFullKeepers` in groupsim,
