@@ -226,6 +226,18 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 ## Runs and checks
 
+| release 0.3.0, and the fixes since | what it records |
+|---|---|
+| [breaking-the-core-0.3.0](runs/breaking-the-core-0.3.0.md) | A record of 600,000 timestamps and 50,000 commits under faults, checked against the promises. |
+| [breaking-clients-0.3.0](runs/breaking-clients-0.3.0.md) | Trials of the clients, the agent and the example engine. |
+| [breaking-tools-0.3.0](runs/breaking-tools-0.3.0.md) | Trials of upgrades, restores and keepers. |
+| [breaking-fixes-of-clients](runs/breaking-fixes-of-clients.md) | Forks, signals, scans, revocation and saved tickets. |
+| [breaking-the-clocks-lead](runs/breaking-the-clocks-lead.md) | The lead over wall clocks, floors, and when a safe point is told. |
+| [breaking-witnesses-and-foundings](runs/breaking-witnesses-and-foundings.md) | Keepers as witnesses, newcomers, and two foundings of one ID. |
+| [breaking-the-budgets](runs/breaking-the-budgets.md) | Large reads and writes, dead gateways, and abandoned calls. |
+| [breaking-the-choice-of-a-cluster](runs/breaking-the-choice-of-a-cluster.md) | Starts beside strangers, the node kit, holds, and slow keepers. |
+| [cost-of-the-fixes-since-0.3.0](runs/cost-of-the-fixes-since-0.3.0.md) | The peak and single calls, timed against 0.3.0 on a noisy host. |
+
 | releases 0.1.0 to 0.2.0, and their builds | what it records |
 |---|---|
 | [breaking-elections](runs/breaking-elections.md) | Attempts to lose a write through elections in lists, and to stall gateways. |
