@@ -25,4 +25,4 @@ These are the medians of single calls, in ms, for each run:
 | `status` | 95, 107, 92 | 113, 100, 144 |
 
 The build's first and third runs were slower in calls that no fix touches, and its second was not. But **reading and scanning 1,000 keys were slower in all three,**
-by about a fifth and a third. The reservation for large replies ([one budget](../one-budget.md)) is the likely cause. That has not been profiled.
+by about a fifth and a third. [The budget](../one-budget.md) is on that path, but adds only two checks to a large reply. It has not been profiled, and may be noise.
