@@ -70,7 +70,7 @@ type Keeper struct {
 	marker *marker
 	// warnedOf is the last leader whose log was found to have lost entries.
 	warnedOf leadership.Fence
-	// triedUntil is how long the last trial write, which succeeded, stands for further ones.
+	// triedUntil is how long the last write, which succeeded, stands for a trial.
 	triedUntil time.Duration
 }
 
@@ -258,7 +258,7 @@ func (k *Keeper) write(h *header, change func(*header, Batch) error) error {
 	batch := Batch{}
 	err := change(h, batch)
 	if err == nil && len(batch) > 0 {
-		err = k.disk.Sync(batch)
+		err = k.sync(batch)
 	}
 	if err != nil {
 		return err
@@ -293,20 +293,25 @@ func (k *Keeper) BeginTrial() (failure func() string) {
 	}
 }
 
-// tryWriting lets a success stand for some multiple of the time that it took. So a disk that is too
-// slow for one survey is heard by the next, and surveys do not queue up at it.
 func (k *Keeper) tryWriting() error {
-	const standsTimes = 4
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.disk == nil {
 		return errNotOpen
 	}
-	began := k.machine.Now()
-	if began < k.triedUntil {
+	if k.machine.Now() < k.triedUntil {
 		return nil
 	}
-	if err := k.disk.Sync(nil); err != nil {
+	return k.sync(nil)
+}
+
+// sync lets a success stand for trials, for some multiple of the time that it took. So a disk that
+// is too slow for one survey is heard by the next. The caller holds mu.
+func (k *Keeper) sync(batch Batch) error {
+	const standsTimes = 10
+	k.triedUntil = 0
+	began := k.machine.Now()
+	if err := k.disk.Sync(batch); err != nil {
 		return err
 	}
 	ended := k.machine.Now()
