@@ -215,4 +215,6 @@ Two whole runs that share one busy core still fail, before their first fault, si
   out, and a stopping relay exits before it has ended its streams. No limit was raised for that.
 - `TestOneSeed` in `internal/store` is always skipped, because it is the entry point of the
   simulator's child processes. A child that skipped would print no result, which fails its parent.
+- `TestKeepersGetNoReplicaAndHoldUpNoCollection` failed in one build on seed 3, on which members pause. No leader lasted the minute that collection waits for,
+  which is a known issue. The test is unchanged, so another build can meet that again.
 - `TestRandomFaults` draws a new seed in each run, so it can find a new defect in CI.

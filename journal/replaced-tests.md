@@ -2009,6 +2009,7 @@ expected the new leader's. It now hands over again in that case, as it already d
 words, and fails at once if finalizing succeeds.
 
 `TestGatewaysOfTheLastReleaseWorkThroughAnUpgradeAndARollback` now begins at 0.3.0. Its former self is `TestGatewaysOfLevel2WorkThroughAnUpgradeAndARollback`.
+
 ## The lead has two records
 
 `TestALaterBackupIsRestoredAboveAnEarlierOnesLead` deletes the lead from its later backup. That is now
@@ -2016,4 +2017,4 @@ words, and fails at once if finalizing succeeds.
 down, so that it reaches both.
 
 `TestARestoreByAnAbandonedRollAllowsForTheFirstLead` stopped catching its mutant once no roll vouched for a backup that has none. It keeps that case, and
-also restores a backup that has a roll. Nobody else has reviewed these changes yet.
+also restores a backup that has a roll. A second reader, a model, found all three as strict.
