@@ -510,6 +510,7 @@ the bug as it was found, and all are fixed except any in [the known issues](../.
 - [kit-shares-its-directory](kit-shares-its-directory.md): two processes on `nodekit` could use one directory.
 - [example-path-is-a-pattern](example-path-is-a-pattern.md): the example engine forgot its replicas if its path had a bracket.
 - [kit-leader-never-hands-over](kit-leader-never-hands-over.md): with `nodekit`, a leader that was cut from the members kept its ranges from repair.
+- [removal-counts-silent-nodes](removal-counts-silent-nodes.md): `node remove` gave a node up although all the others were down.
 - [maintenance-forgets-dead-node](maintenance-forgets-dead-node.md): just after a failover, maintenance is granted beside a dead node, and a range stops.
 - [own-nodes-get-no-first-range](own-nodes-get-no-first-range.md): after an unattended recovery, a cluster's first `nodekit` nodes never get a range.
 - [rollback-breaks-host-spread](rollback-breaks-host-spread.md): after a rollback to 0.2.0, a rule with `--spread host` stops all repair.
