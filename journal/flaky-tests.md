@@ -204,6 +204,12 @@ We moved every process to one core, beside six busy threads and other work, when
 A long wait in every case would leave a hold without a leader two observations. A longer search would have passed the control, and left the audit as blind in real runs.
 Two whole runs that share one busy core still fail, before their first fault, since the cluster does not start paying within its minute.
 
+## A mutant that crashed its members
+
+The control `stores-apart` failed once more, when an election met a call of `status`. Its mutant says that all keys are served even without a census, which the real code never does,
+and the summary then read the missing census. Overviews are now made outside the HTTP server, which used to catch that panic, so all three members exited. The summary now looks
+for the census itself. The test is unchanged. Any other panic in an overview would still end a member.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

@@ -291,7 +291,7 @@ func (o *Overview) summary() string {
 	case c != nil && c.Unchecked > 0 && c.Unchecked == c.Unknown:
 		return "timestamps are served; it is not known whether every key is, " +
 			"because some storage nodes do not report quorum checks"
-	case o.Keys == availability.Unknown:
+	case c == nil || o.Keys == availability.Unknown:
 		return "timestamps are served; it is not known whether every key is"
 	case c.Short > 0:
 		return allServed + ", but some replicas are missing, behind or out of touch"
